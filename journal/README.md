@@ -128,6 +128,7 @@ those written during the work on 0.2.1 are in `tests/reproductions` of commits 9
 - [A TLS stream pauses for more than 2 s in about 1 schedule of 4,000 (partly fixed)](bugs/tls_stream_pauses.md)
 - [A `get` during a removal reports a lost object](bugs/removal_reads_as_lost_object.md)
 - [A backup from release 0.1 skipped that release's later manifests](bugs/old_backup_skips_old_manifests.md)
+- [A backup without space in the spool was discarded or never uploaded](bugs/overflow_copy_discards_backup.md)
 - [A blocked disk made downloads hang](bugs/blocked_disk_hangs_downloads.md)
 - [A brief error closed the only descriptor of a deleted log](bugs/descriptor_shortage_loses_deleted_log.md)
 - [A brief partition during a handoff opened an upload below its commit](bugs/handoff_opens_upload_below_its_commit.md)
@@ -144,13 +145,15 @@ those written during the work on 0.2.1 are in `tests/reproductions` of commits 9
 - [A cluster that returned to its old hosts denied newer files](bugs/old_hosts_deny_saved_files.md)
 - [A cluster whose directories were deleted called saved files absent](bugs/deleted_directories_give_not_found.md)
 - [A cluster with a small memory limit collapses](bugs/small_memory_cluster_collapses.md)
-- [A complete copy of the archive is refused after an accepted loss (open)](bugs/complete_copy_refused_after_accepted_loss.md)
+- [A commit that overtook its receipt ended `send -`](bugs/commit_before_receipt_ends_stream_upload.md)
+- [A complete copy of the archive was refused after an accepted loss](bugs/complete_copy_refused_after_accepted_loss.md)
 - [A completion's time changed after its manifest was written](bugs/completion_time_differs.md)
 - [A conflicting local edit discarded the fleet's configuration](bugs/reload_drops_fleet_configuration.md)
 - [A copied directory had a reserve without blocks](bugs/sparse_copy_loses_reserve.md)
 - [A copy of the archive without its latest manifests was accepted](bugs/incomplete_archive_copy_is_accepted.md)
 - [A corrected clock withheld a request](bugs/corrected_clock_withholds_request.md)
 - [A damaged uncommitted tail makes the committed prefix unreadable (open)](bugs/damaged_uncommitted_tail_blocks_partial_get.md)
+- [A delayed listing replaced a later one (open)](bugs/delayed_listing_replaces_later_one.md)
 - [A deleted log without unsent bytes never completed after a kill](bugs/committed_deleted_log_never_completes.md)
 - [A drain filled its receiver and then waited](bugs/drain_fills_receiver_and_hangs.md)
 - [A drain made a damaged complete version absent](bugs/drain_makes_damaged_version_absent.md)
@@ -164,7 +167,7 @@ those written during the work on 0.2.1 are in `tests/reproductions` of commits 9
 - [A fast server clock hid the reports of that server's trucks](bugs/fast_server_clock_hides_its_trucks_reports.md)
 - [A fast server denies a request during an upgrade (open)](bugs/fast_server_denies_request_during_upgrade.md)
 - [A file behind a higher priority timed out if its client had a backup connection](bugs/file_behind_priority_times_out_with_backup_connection.md)
-- [A file named `.haul-removing-NAME` is saved as `NAME` (open)](bugs/reserved_prefix_changes_name.md)
+- [A file named `.haul-removing-NAME` was saved as `NAME`](bugs/reserved_prefix_changes_name.md)
 - [A file named `.haul-removing` was not uploaded, and stopped deletions](bugs/file_with_quarantine_name_blocks_removals.md)
 - [A file that release 0.1 had resumed could never be deleted](bugs/erase_keeps_file_resumed_under_old_release.md)
 - [A followed log got half of a link beside files with another link policy](bugs/log_shares_link_with_other_policy.md)
@@ -172,7 +175,7 @@ those written during the work on 0.2.1 are in `tests/reproductions` of commits 9
 - [A followed log left 14% of a long link idle](bugs/slow_log_leaves_long_link_idle.md)
 - [A forged DATA_ACK went unnoticed on a connection with one path](bugs/forged_data_ack_on_one_path.md)
 - [A formerly fast clock hid a drained server's manifest from restored replicas](bugs/fast_clock_hides_manifest_from_restore.md)
-- [A forward clock step ages the files of an earlier boot (open)](bugs/clock_step_erases_files_of_earlier_boot.md)
+- [A forward clock step aged the files of an earlier boot](bugs/clock_step_erases_files_of_earlier_boot.md)
 - [A full archive stopped a server after the upgrade from 0.1](bugs/upgrade_with_full_archive_stops_service.md)
 - [A full disk spent its reserve on refused uploads](bugs/full_disk_refuses_removal.md)
 - [A full replica and a restart ended a stream's upload](bugs/full_replica_ends_stream_upload.md)
@@ -187,7 +190,7 @@ those written during the work on 0.2.1 are in `tests/reproductions` of commits 9
 - [A hard link to a followed log was not uploaded](bugs/hard_link_of_followed_log_is_not_uploaded.md)
 - [A healthy server was drained after etcd's keys were deleted](bugs/emptied_etcd_drains_healthy_server.md)
 - [A host with another installation's marker blocked `list` on every server](bugs/reused_host_blocks_list_on_every_server.md)
-- [A kill just after a truncation discards the backup (open)](bugs/kill_after_truncation_discards_backup.md)
+- [A kill just after a truncation discarded the backup](bugs/kill_after_truncation_discards_backup.md)
 - [A kill left a growing deleted log partial, and sent its backup again](bugs/lagging_backup_is_sent_again.md)
 - [A killed agent loses the unsent bytes of a deleted log (open)](bugs/killed_agent_loses_deleted_log.md)
 - [A leaving server kept erased bytes until its handoff ended](bugs/erase_leaves_bytes_on_leaving_server.md)
@@ -195,20 +198,22 @@ those written during the work on 0.2.1 are in `tests/reproductions` of commits 9
 - [A link whose subflow could not rejoin was unused for 4 s](bugs/silent_subflow_that_cannot_rejoin.md)
 - [A local renewal left an applied certificate order rejected](bugs/local_renewal_leaves_rejected_certificate.md)
 - [A log that lost its name lost its rule](bugs/overtaken_log_becomes_expendable.md)
+- [A log that regained its size within one poll was not uploaded](bugs/regrown_log_is_not_uploaded.md)
 - [A log that resembled a copy waited 60 s for its first commit](bugs/log_that_resembles_copy_waits.md)
 - [A log that waited for a link blocked a later one](bugs/waiting_log_blocks_requested_log.md)
 - [A log that waited for a link blocked an incident](bugs/waiting_log_blocks_incident_log.md)
 - [A log that was moved out of the spool stayed partial after a restart (open)](bugs/restart_loses_moved_log.md)
 - [A log with a numbered name was taken for the copy of another](bugs/numbered_log_is_saved_under_other_name.md)
-- [A log without O_APPEND is not uploaded after copytruncate (open)](bugs/truncation_without_append_stops_uploads.md)
+- [A log without O_APPEND was not uploaded after copytruncate](bugs/truncation_without_append_stops_uploads.md)
 - [A log's copy kept the deadline of another rule](bugs/log_copy_takes_deadline_of_other_rule.md)
 - [A long read-back failed `send -`](bugs/long_read_back_fails_stream_upload.md)
 - [A lost object blocked the replacement of a dead server](bugs/lost_object_blocks_replacement.md)
 - [A low priority took half of a link that a higher one had claimed](bugs/low_priority_takes_half_of_claimed_link.md)
 - [A majority of fast clocks hid later manifests from restored replicas (open)](bugs/fast_clocks_hide_manifest_from_restore.md)
 - [A manifest in cold storage kept an intact server unready](bugs/cold_manifest_blocks_upgrade.md)
-- [A member with a mistyped prefix confirmed a removal that deleted nothing (open)](bugs/remove_on_wrong_prefix_leaves_object.md)
-- [A member with a replaced disk accepts an outdated copy of the archive (open)](bugs/empty_disk_accepts_outdated_copy.md)
+- [A member that restarts while its peers use another target takes their objects for lost (open)](bugs/restart_during_move_reports_loss.md)
+- [A member with a mistyped prefix confirmed a removal that deleted nothing](bugs/remove_on_wrong_prefix_leaves_object.md)
+- [A member with a replaced disk accepted an outdated copy of the archive](bugs/empty_disk_accepts_outdated_copy.md)
 - [A member without exported files made the cluster accept a mistyped prefix](bugs/member_without_exports_admits_wrong_prefix.md)
 - [A member without exported files or a former location claimed a mistyped prefix](bugs/member_without_exports_claims_wrong_prefix.md)
 - [A merged map made a destroyed server a member again](bugs/merged_map_revives_destroyed_server.md)
@@ -247,6 +252,7 @@ those written during the work on 0.2.1 are in `tests/reproductions` of commits 9
 - [A reader never noticed a dead listener behind a proxy](bugs/stream_reader_hangs_behind_proxy.md)
 - [A ready server refused a read after a restart of the cluster](bugs/ready_server_refuses_read_after_restart.md)
 - [A rebuild drops an event that release 0.1 had not delivered](bugs/rebuild_drops_migrated_event.md)
+- [A rebuild from the archive forgets the steps of the clock (open)](bugs/rebuild_forgets_clock_steps.md)
 - [A rebuild loses a file that was sent again to old hosts](bugs/rebuild_loses_file_sent_again_to_old_hosts.md)
 - [A rebuild skipped a damaged manifest](bugs/damaged_manifest_gives_false_absent.md)
 - [A recovered server shed connections in the fleet benchmark (open)](bugs/unexplained_fleet_measurements.md)
@@ -262,6 +268,8 @@ those written during the work on 0.2.1 are in `tests/reproductions` of commits 9
 - [A removal soon after a finished export was purged repeatedly](bugs/removal_repeats_purge_of_finished_export.md)
 - [A removal succeeded on an unmounted archive](bugs/remove_succeeds_on_unmounted_archive.md)
 - [A removal succeeded without deleting, once a new attempt had opened](bugs/removal_succeeds_after_new_attempt.md)
+- [A removed stream returned from a replica that had missed the tombstone](bugs/removed_stream_returns_from_stale_replica.md)
+- [A rename or deletion just after a truncation discarded the backup](bugs/rename_after_truncation_discards_backup.md)
 - [A renamed truck kept its previous name's configuration](bugs/renamed_truck_keeps_configuration.md)
 - [A renewal by the previous authority undid a rotation](bugs/renewal_undoes_rotation.md)
 - [A renewal hid a truck that lacked the new authority](bugs/renewal_hides_truck_without_new_authority.md)
@@ -296,8 +304,9 @@ those written during the work on 0.2.1 are in `tests/reproductions` of commits 9
 - [A restored CA directory does not revoke a later key (open)](bugs/restored_authority_revokes_no_later_key.md)
 - [A restored backup ignored the rule of its log](bugs/restored_backup_ignores_link_rule.md)
 - [A restored server did not get an idle log again (open)](bugs/restored_server_lacks_idle_log.md)
-- [A restored server shows an unknown configuration as applied (open)](bugs/restored_server_shows_unknown_configuration_as_applied.md)
+- [A restored server showed an unknown configuration as applied](bugs/restored_server_shows_unknown_configuration_as_applied.md)
 - [A return to an earlier copy of the data directories passed for a restart](bugs/previous_data_directory_denies_saved_files.md)
+- [A returning former holder ended the handoff of the other copy](bugs/returning_holder_hides_other_copy.md)
 - [A reused host that was killed after its refill blocked `list`](bugs/killed_reused_host_blocks_listing.md)
 - [A reused log file ranked below its predecessor](bugs/recycled_log_makes_older_content_latest.md)
 - [A revocation missed a renewal by the previous authority](bugs/revocation_misses_renewal_during_rotation.md)
@@ -305,7 +314,7 @@ those written during the work on 0.2.1 are in `tests/reproductions` of commits 9
 - [A revoked operator kept downloading](bugs/revoked_operator_keeps_downloading.md)
 - [A revoked truck saved a file through a partitioned server](bugs/revoked_truck_saves_through_partition.md)
 - [A revoked truck saved files on two replicas that were cut off](bugs/revoked_truck_saves_on_two_cut_off_replicas.md)
-- [A rolling move during uploads accepts an outdated copy of the archive (open)](bugs/rolling_move_accepts_outdated_copy.md)
+- [A rolling move during uploads accepted an outdated copy of the archive](bugs/rolling_move_accepts_outdated_copy.md)
 - [A rolling replacement forgot silent trucks](bugs/replacement_forgets_silent_trucks.md)
 - [A rolling restart ended the uploads of streams](bugs/rolling_restart_ends_stream_uploads.md)
 - [A rotated log was deleted with unsaved bytes](bugs/rotated_log_is_deleted_with_unsaved_bytes.md)
@@ -320,6 +329,7 @@ those written during the work on 0.2.1 are in `tests/reproductions` of commits 9
 - [A server kept the wall clock of its start](bugs/corrected_clock_erases_new_files.md)
 - [A server on a backup denied saved files](bugs/restored_server_denies_saved_files.md)
 - [A server on a backup reused ordinals while the archive was down](bugs/restored_server_loses_new_upload.md)
+- [A server that blocked on its configuration or credentials ignored SIGTERM](bugs/blocked_configuration_read_ignores_sigterm.md)
 - [A server that had refused its export target declared objects lost there](bugs/refused_target_marks_objects_lost.md)
 - [A server that is full of connections misses upload deadlines](bugs/full_server_misses_upload_deadlines.md)
 - [A server that refused every upload and query was ready](bugs/minority_server_stays_ready.md)
@@ -327,6 +337,7 @@ those written during the work on 0.2.1 are in `tests/reproductions` of commits 9
 - [A server with a fast clock denied the request that it had confirmed](bugs/fast_server_denies_confirmed_request.md)
 - [A server with a slow clock confirmed an expired request](bugs/slow_server_clock_drops_request.md)
 - [A short outage of the archive ended an idle stream's upload](bugs/archive_outage_ends_idle_stream_upload.md)
+- [A single server with damaged document files called its orders absent](bugs/damaged_documents_deny_orders.md)
 - [A slow archive made `send` upload a saved file again (open)](bugs/slow_object_check_resends_saved_file.md)
 - [A slow clock hid a server's manifests from restored replicas](bugs/slow_clock_hides_manifest_from_restore.md)
 - [A slow disk made a rotated log expendable](bugs/slow_disk_makes_rotated_log_expendable.md)
@@ -368,9 +379,11 @@ those written during the work on 0.2.1 are in `tests/reproductions` of commits 9
 - [After a restart, a numbered log continued another](bugs/numbered_log_takes_other_name_after_restart.md)
 - [After a restart, a request covered a later file](bugs/request_counts_later_file_after_restart.md)
 - [After a restart, a suffixed log continued another](bugs/suffixed_log_takes_other_name.md)
-- [After a restore, a refresh returns a stale listing (open)](bugs/refresh_returns_stale_listing_after_restore.md)
+- [After a restore, a refresh of an unchanged spool times out (open)](bugs/refresh_times_out_after_restore.md)
+- [After a restore, a refresh returned a stale listing](bugs/refresh_returns_stale_listing_after_restore.md)
 - [After a restore, a truck ignored configurations, and was shown as applied (open)](bugs/restored_server_cannot_configure_truck.md)
-- [After a restore, only a replica can configure a truck with a postdated configuration (open)](bugs/non_replica_cannot_configure_truck.md)
+- [After a restore, only a replica could configure a truck with a postdated configuration](bugs/non_replica_cannot_configure_truck.md)
+- [After a truck returned to a snapshot, old reports outranked new ones](bugs/snapshot_rewinds_report_sequence.md)
 - [After congestion, all trucks moved from one server to the next](bugs/congestion_redirects_all_trucks.md)
 - [After the upgrade, an earlier generation continued a log](bugs/upgrade_makes_older_log_latest.md)
 - [An agent accepted an expired server](bugs/agent_accepts_expired_server.md)
@@ -387,6 +400,7 @@ those written during the work on 0.2.1 are in `tests/reproductions` of commits 9
 - [An erasure by age deleted versions that completed while it ran](bugs/erase_by_age_deletes_new_completion.md)
 - [An erasure on the one fast host of a cluster deleted new files](bugs/fast_host_erases_new_files.md)
 - [An erasure stopped before the versions that would have freed space](bugs/full_disk_stops_erasure_before_local_copies.md)
+- [An erasure that removed nothing ended a stream](bugs/failed_erasure_ends_stream_upload.md)
 - [An escaped pattern matched a second file](bugs/request_pattern_matches_escaped_name.md)
 - [An idle stream did not connect over a new link](bugs/idle_stream_misses_new_link.md)
 - [An idle stream failed behind a proxy](bugs/idle_stream_fails_behind_proxy.md)
@@ -398,7 +412,7 @@ those written during the work on 0.2.1 are in `tests/reproductions` of commits 9
 - [An old listing replaced one from a fast server clock](bugs/fast_server_clock_restores_old_listing.md)
 - [An old report and listing from a fast clock replaced later ones (open)](bugs/fast_server_clock_restores_old_report.md)
 - [An open or refused log blocked all later logs of its name](bugs/inherited_descriptor_blocks_later_logs.md)
-- [An open request also matches the logs that start after `copytruncate` (open)](bugs/request_matches_logs_after_copytruncate.md)
+- [An open request also matched the logs that started after `copytruncate`](bugs/request_matches_logs_after_copytruncate.md)
 - [An outage silenced a truck with an exhausted quota](bugs/outage_silences_exhausted_truck.md)
 - [An overtaken upload failed during an outage of less than 60 s](bugs/overtaken_upload_fails_during_outage.md)
 - [An unmount during an erasure left objects](bugs/unmount_during_erasure_leaves_objects.md)
@@ -427,7 +441,7 @@ those written during the work on 0.2.1 are in `tests/reproductions` of commits 9
 - [Every long connection attempt went to the same server](bugs/long_rtt_with_dead_server_blocks_orders.md)
 - [Failing listings stopped exports after a restart](bugs/failing_listing_stops_exports.md)
 - [Files that are opened ahead extend a round beyond the deadline](bugs/time_slice_round_exceeds_deadline.md)
-- [Followed logs hold every handle of a truck (open)](bugs/followed_logs_hold_every_handle.md)
+- [Followed logs held every handle of a truck](bugs/followed_logs_hold_every_handle.md)
 - [Link claims included backup links that carried no data](bugs/link_claims_include_backup_links.md)
 - [Lists of trucks omitted what only silent servers knew](bugs/truck_list_omits_silent_servers.md)
 - [Local clusters and system tests could not bind their ports](bugs/tests_collide_on_ports.md)
@@ -459,6 +473,7 @@ those written during the work on 0.2.1 are in `tests/reproductions` of commits 9
 - [Periodic writes exhausted the reserve of an idle full disk](bugs/idle_full_disk_exhausts_reserve.md)
 - [Reads between servers expired while their replies were arriving](bugs/slow_peer_link_stops_repair.md)
 - [Records of delivered events exhausted the reserve](bugs/webhook_backlog_exhausts_reserve.md)
+- [Removed servers outvoted the members' clocks](bugs/removed_servers_outvote_correct_clocks.md)
 - [Replaced servers blocked readiness](bugs/replaced_servers_block_readiness.md)
 - [Replacement servers that started with a wrong prefix hid the archive](bugs/wrong_prefix_hides_archive_from_cluster.md)
 - [Replacement servers that started without [export] hid the archive](bugs/cluster_without_export_hides_archive.md)
@@ -476,6 +491,7 @@ those written during the work on 0.2.1 are in `tests/reproductions` of commits 9
 - [The backup of a deleted log missed writes through a mapping](bugs/mapped_deleted_log_loses_lines_at_clean_stop.md)
 - [The backup of a log without a record lost its rule](bugs/unidentified_log_loses_name_and_rule.md)
 - [The backup of a moved log passed for the closed log, and displaced unsaved files](bugs/backup_of_moved_log_passes_for_the_log.md)
+- [The backup of a truncated expendable log displaced newer files](bugs/truncated_backup_displaces_expendable_file.md)
 - [The console could not play a large evicted clip](bugs/console_cannot_play_large_evicted_clip.md)
 - [The copy of a deleted log was not made, or lost its name, rule or order](bugs/copies_of_deleted_logs.md)
 - [The copy of a later log took the upload of an earlier one (open)](bugs/later_copy_takes_upload_of_earlier_log.md)
@@ -495,9 +511,9 @@ those written during the work on 0.2.1 are in `tests/reproductions` of commits 9
 - [The scrub exceeded `scrub_rate` after every ETag had changed](bugs/scrub_ignores_rate_after_bucket_copy.md)
 - [The scrub only logged an object that it could not read](bugs/unreadable_object_raises_no_alert.md)
 - [The share of a cell misses its limits on real packets and in six simulated cells (open)](bugs/cell_shares_miss_their_limits.md)
-- [The size of bytes on a replaced disk blocks a later replacement (open)](bugs/stale_size_blocks_replacement.md)
+- [The size of bytes on a replaced disk blocked a later replacement](bugs/stale_size_blocks_replacement.md)
 - [The store that replaced a deleted one was refused at the next start](bugs/second_restart_refuses_new_directory.md)
-- [The test of slow connections times out](bugs/slow_connection_test_times_out.md)
+- [The test of slow connections timed out, and then checked no reset](bugs/slow_connection_test_times_out.md)
 - [The udp network ignored denied prefixes behind a NAT](bugs/udp_ignores_denied_prefix.md)
 - [The upgrade from 0.1 marked pending events as delivered](bugs/upgrade_drops_undelivered_events.md)
 - [The upgrade from 0.1 merged another cluster's tombstones](bugs/upgrade_imports_removal_of_other_cluster.md)
@@ -527,17 +543,20 @@ those written during the work on 0.2.1 are in `tests/reproductions` of commits 9
 - [`agent --once` abandoned a growing log that had left the spool](bugs/once_abandons_growing_log_outside_spool.md)
 - [`agent --once` did not exit while a followed log grew](bugs/once_never_exits_with_growing_log.md)
 - [`ca_file` kept the system's certificates](bugs/ca_file_keeps_system_certificates.md)
-- [`cluster remove` accepts the holder of a skipped only copy (open)](bugs/removal_accepts_holder_of_skipped_prefix.md)
+- [`cluster remove` accepted the holder of a skipped only copy](bugs/removal_accepts_holder_of_skipped_prefix.md)
+- [`erase` of files from release 0.1 timed out](bugs/erasure_of_migrated_versions_times_out.md)
 - [`erase`, `remove` and `list` ignored a known loss](bugs/erase_succeeds_on_missing_directory.md)
 - [`fleet configure` accepted an empty list of servers](bugs/configuration_without_servers.md)
 - [`fleet renew` did not name a forgotten truck during a rotation](bugs/rotation_omits_forgotten_truck.md)
 - [`fleet renew` did not name a forgotten truck that had expired](bugs/renewal_omits_expired_parked_truck.md)
 - [`fleet renew` did not name a truck without the new authority](bugs/renewal_omits_truck_without_new_authority.md)
+- [`fleet renew` omitted a truck that a restored CA directory lacked](bugs/renewal_omits_truck_unknown_to_authority.md)
 - [`fleet renew` skipped a truck whose spare key was revoked](bugs/renewal_skips_truck_with_revoked_spare_key.md)
 - [`fleet requests` omitted a confirmed request](bugs/request_list_omits_confirmed_request.md)
 - [`get --follow --upload-id` missed a newer completion](bugs/follow_by_id_misses_newer_completion.md)
 - [`get --follow` missed a newer completion](bugs/follow_misses_newer_completion.md)
 - [`get --partial` guessed the order of versions from release 0.1](bugs/partial_from_old_release_is_not_newest.md)
+- [`get` exited with a usage error if its version was sent again](bugs/get_of_resent_version_exits_with_usage_error.md)
 - [`list` showed a size that one disk had, and later less](bugs/listed_size_of_one_disk_falls.md)
 - [`rebuild_index` on a backup from release 0.1 dropped its undelivered events](bugs/rebuild_on_old_backup_drops_event.md)
 - [agent --once never uploaded if only its control connection failed](bugs/once_never_uploads_without_control_connection.md)
