@@ -37,4 +37,4 @@ files of a truck that booted in 1970.
 
 A server that is killed during an export leaves multipart parts or a temporary file, which only a lifecycle rule or a day's age
 removed. Deleting an object now deletes these too, for one more S3 request per key. Those of a prefix that was never recorded
-have no derivable key, and still wait for that day.
+waited for that day in 0.2.0; the purge now deletes them too.

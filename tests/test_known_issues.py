@@ -18,9 +18,7 @@ DIRECTORY = REPOSITORY_ROOT / "tests/known_issues"
 SCRIPT_NAMES = sorted(f"{path.parent.name}/{path.stem}" for path in DIRECTORY.glob("*/*.py")
                       if not path.name.startswith("harness"))
 # These depend on a race, the kernel or the machine's speed, so they may pass.
-INTERMITTENT_NAMES = ("agent/kill_after_truncation_discards_backup",
-                      "agent/truncation_without_append_stops_uploads",
-                      "clients/linux_receiver_reads_wrong_bytes_after_merge",
+INTERMITTENT_NAMES = ("clients/linux_receiver_reads_wrong_bytes_after_merge",
                       "core/damaged_uncommitted_tail_blocks_partial_get",
                       "overload/slow_trucks_collapse_throughput")
 
