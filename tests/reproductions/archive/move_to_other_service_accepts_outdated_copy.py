@@ -1,7 +1,8 @@
 """X4, X6: a member does not deny a file that its cluster has exported to the former target.
 
-Steps: three servers export to a directory. Stop one, and copy the archive to S3. Its peers export
-"clip" meanwhile. Start it with S3, then download and remove "clip" through it.
+Steps: four servers export to a directory. Stop the one that is no replica of the truck, and copy
+the archive to S3. Its peers export "clip" meanwhile.
+Start it with S3, then download and remove "clip" through it.
 Expected: it refuses the copy, and both commands exit with 75. Actual: it accepts the copy, `get`
 reports a loss, and `remove` exits with 0 and leaves the object. Needs MINIO and boto3.
 Control: the copy is another directory.
@@ -27,7 +28,7 @@ def list_metric(servers, name):
 def export_file(cluster, servers, name, expected_count):
     require_success(cluster.send_file(name, name.encode(), servers=servers))
     require_condition(
-        lambda: min(list_metric(servers, "exported_uploads")) == expected_count, 60, "the export"
+        lambda: sum(list_metric(servers, "exported_uploads")) == expected_count, 60, "the export"
     )
 
 
@@ -53,12 +54,12 @@ def run_scenario(directory):
     start_minio(directory)
     archive_directory = directory / "old"
     mount_ext4(archive_directory, "64M")
-    cluster = Cluster(directory, 3, f'[export]\ndirectory = "{archive_directory}"\n').start()
-    export_file(cluster, cluster.servers, "first", 1)
-    server = cluster.servers[list_metric(cluster.servers, "exported_objects_total").index(0)]
+    cluster = Cluster(directory, 4, f'[export]\ndirectory = "{archive_directory}"\n').start()
+    export_file(cluster, cluster.servers, "first", 3)
+    server = cluster.servers[list_metric(cluster.servers, "exported_uploads").index(0)]
     server.stop()
     server.write_config(copy_archive(archive_directory))
-    export_file(cluster, [peer for peer in cluster.servers if peer is not server], "clip", 2)
+    export_file(cluster, [peer for peer in cluster.servers if peer is not server], "clip", 6)
     time.sleep(2)
     server.start().wait_for_readiness()
     time.sleep(5)

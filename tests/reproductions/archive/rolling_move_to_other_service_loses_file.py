@@ -82,7 +82,8 @@ def run_scenario(directory):
     time.sleep(2)
     for truck, (exporter_index, _) in placements.items():
         if exporter_index == moved_index:
-            export_file(cluster, "later", truck)
+            require_success(cluster.send_file("later", b"later", truck=truck))
+    time.sleep(5)
     for index in placements["truck-1"][1]:
         move_server(cluster.servers[index], export_table)
     time.sleep(5)
