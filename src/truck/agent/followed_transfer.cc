@@ -15,6 +15,9 @@ constexpr Duration kTruncationTimeout = 3s;
 constexpr Duration kCopyTimeout = 1min;
 // After this time without a known path, a log that still has a link has left the spool.
 constexpr Duration kPathTimeout = 5min;
+// Above this size, a rewrite with growth never counts as a truncation. That bounds how much of a
+// file that is updated in place is sent again.
+constexpr std::uint64_t kMaxRegrownSize = 64 * kKibibyte;
 
 bool has_common_prefix(Bytes left, Bytes right) {
   const std::size_t size = std::min(left.size(), right.size());
@@ -183,14 +186,16 @@ bool FollowedTransfer::admit_file() {
     finish({FileState::kHeld, kNever});
     return false;
   }
+  if (rewrite_) track_head_change(*rewrite_);
   if (rewrite_ && !has_rewrite_ended(*rewrite_)) return false;
   if (rewrite_ && is_truncated(*rewrite_))
     observer_.handle_truncation(rewrite_->record_number, file_.stat, intact_time_);
-  rewrite_.reset();
+  // The sample is then at the offset of the earlier content.
+  const bool was_rewritten = std::exchange(rewrite_, {}).has_value();
   update_head();
   if (has_record()) {
     intact_time_ = get_inspection_time();
-    sample_ = monitor_.get_inspection().sample;
+    sample_ = was_rewritten ? FileSample{} : monitor_.get_inspection().sample;
   }
   max_size_ = std::max(max_size_, file_.stat.size);
   return has_record() && (file_.stat.size == 0 || !get_record().head.empty());
@@ -537,11 +542,24 @@ void FollowedTransfer::leave_record_to_copy(std::uint64_t number) {
   observer_.request_scan();
 }
 
-// A log can pass its old size between its truncation and the next poll. A writer that updates a
-// header leaves the middle unchanged, and one that fills a preallocated file does not extend it.
+void FollowedTransfer::track_head_change(Rewrite& rewrite) const {
+  const Buffer& head = monitor_.get_inspection().head;
+  if (!has_different_byte(rewrite.head, head) || has_common_prefix(rewrite.new_head, head)) return;
+  // A second change without a smaller size shows updates in place, unless the head is the whole
+  // log.
+  if (rewrite.new_size > rewrite.new_head.size()) rewrite.sample.bytes.clear();
+  rewrite.new_head = head;
+  rewrite.new_size = file_.stat.size;
+}
+
+// A small log can pass its old size between its truncation and the next poll, and then grows with a
+// constant head. A writer that updates a header changes it with each write or leaves the middle
+// unchanged, and one that fills a preallocated file does not extend it.
 bool FollowedTransfer::has_regrown(const Rewrite& rewrite) const {
   const Inspection& inspection = monitor_.get_inspection();
-  return file_.stat.size > rewrite.size && has_different_byte(rewrite.head, inspection.head) &&
+  return rewrite.size <= kMaxRegrownSize &&
+         file_.stat.size > std::max(rewrite.size, rewrite.new_size) &&
+         has_common_prefix(rewrite.new_head, inspection.head) &&
          inspection.sample.offset == rewrite.sample.offset &&
          has_different_byte(rewrite.sample.bytes, inspection.sample.bytes);
 }

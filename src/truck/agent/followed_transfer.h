@@ -35,6 +35,9 @@ class FollowedTransfer final : public Transfer {
     // From before the change.
     Buffer head;
     FileSample sample;
+    // Of the first inspection after the latest change of the head.
+    Buffer new_head;
+    std::uint64_t new_size = 0;
   };
 
   // The copies that fit a record claim it in the order of their age, until one has its hashed
@@ -82,6 +85,7 @@ class FollowedTransfer final : public Transfer {
   [[nodiscard]] bool has_head(const FileRecord& record) const;
   [[nodiscard]] bool is_zeroed(std::uint64_t probe_offset) const;
   void leave_record_to_copy(std::uint64_t number);
+  void track_head_change(Rewrite& rewrite) const;
   [[nodiscard]] bool has_regrown(const Rewrite& rewrite) const;
   [[nodiscard]] bool is_truncated(const Rewrite& rewrite) const;
   [[nodiscard]] bool has_rewrite_ended(const Rewrite& rewrite) const;

@@ -265,6 +265,33 @@ TEST_F(FollowTest, GrowingLogWithUpdatedHeaderIsNotTakenForATruncatedOne) {
   EXPECT_EQ(get_ingest().contents.size(), 1U);
 }
 
+TEST_F(FollowTest, SmallLogWhoseHeaderChangesWithEachWriteWaitsUntilItIsClosed) {
+  const std::ofstream writer(path_, std::ios::app);
+  append_line(generate_content(40));
+  start_agent();
+  for (std::uint64_t count = 0; count < 30; ++count) {
+    std::ofstream(path_, std::ios::app) << generate_content(100, count);
+    spool_.overwrite_start("engine.log", fmt::format("count={}", count));
+    run_agent(1s);
+  }
+  append_line("The header is not yet updated.");
+  run_agent(1s);
+  EXPECT_EQ(get_ingest().contents.size(), 1U);
+}
+
+TEST_F(FollowTest, LargeLogThatIsUpdatedEverywhereWaitsUntilItIsClosed) {
+  const std::ofstream writer(path_, std::ios::app);
+  append_line(generate_content(100'000));
+  start_agent();
+  for (std::uint64_t count = 1; count < 10; ++count) {
+    spool_.overwrite_start("engine.log", generate_content(100'000, 100 + count));
+    run_agent(1s);
+    append_line("line");
+    run_agent(1s);
+  }
+  EXPECT_EQ(get_ingest().contents.size(), 1U);
+}
+
 TEST_F(FollowTest, RecordOfALostLogSurvivesRestartsUntilItsHandlerCompletes) {
   std::vector<std::function<void()>> completions;
   config_.handle_lost_log = [&](const FileRecord& record, const std::function<void()>& completion) {
