@@ -228,6 +228,14 @@ def test_scan_restores_only_prefixed_names_with_a_valid_checksum(testbed):
     assert not agent.list_files()
 
 
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="known issue")
+def test_file_in_a_directory_with_the_quarantine_name_keeps_its_path(testbed):
+    agent = Agent(open_route(testbed))
+    agent.add_file(".haul-removing/clip", 1000)
+    agent.start("--once").wait()
+    assert [version["name"] for version in agent.list_versions()] == [".haul-removing/clip"]
+
+
 def test_file_with_the_quarantine_name_is_uploaded_and_blocks_no_removal(testbed):
     agent = Agent(open_route(testbed), SHORT_SETTLE_TIME)
     for name in ("file/.haul-removing", "file/clip", "link/clip"):

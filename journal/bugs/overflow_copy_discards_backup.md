@@ -14,6 +14,6 @@ if its size fits above `min_free_space` and the margin.
 **Rejected:** Dropping the allowance at a start would fill the spool again during an outage.
 
 **Cost:** If the link fails during that upload, the log's growth can displace expendable files. A backup that exceeds the space above
-`min_free_space` and the margin still waits until the operator provides it; each start logs an error.
+`min_free_space` and the margin still waits until the operator provides it; [`agent status` counts it](waiting_backup_is_delayed_and_invisible.md).
 
 **Test:** `test_backup_that_fits_nowhere_twice_waits_until_uploads_keep_up`, which fails without the fix.

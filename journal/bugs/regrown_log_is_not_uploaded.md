@@ -1,4 +1,4 @@
-# A log that regained its size within one poll was not uploaded
+# A log that regained its size within one poll was not uploaded (open above 64 KiB)
 
 **Found by:** independent test of the agent
 
@@ -8,11 +8,16 @@ None of its next 100 lines was uploaded, and the next rotation lost them. 0.2.0 
 **Cause:** As [without `O_APPEND`](truncation_without_append_stops_uploads.md), no poll saw a smaller size, so the agent took the truncation
 for a write below the sent length, and waited for a close. That fix recognized only zeros.
 
-**Fix:** Each poll also reads a KiB from the middle of the log. The wait ends once the log has grown, and both its head and that sample differ.
+**Fix:** Each poll also reads a KiB from the middle of the log. The wait ends once both its head and that sample differ, and the log grows
+with a constant head.
+
+**Why it stays open.** Without a limit on the size, [files that are updated in place were sent again without bound](updated_log_is_uploaded_repeatedly.md).
+A log above 64 KiB that regains its size within half a second therefore still waits for a close or the next truncation, and depends on its backup.
 
 **Rejected:** Ending the wait after a timeout would send a recording again after each update of its header.
 
-**Cost:** One more read for each poll. A log whose writer updates a header can leave a partial version for each update while it is below 2 KiB or so.
+**Cost:** One more read for each poll. A log whose writer appends more often than it updates a header looks truncated at each update while
+it is below 2 KiB or so. That leaves a partial version, and fails a request that still waits for those bytes.
 
 **Test:** `FollowTest.LogThatRegrowsWithinOnePollIsFollowedWithoutACopy`, which fails without the fix, and
-`GrowingLogWithUpdatedHeaderIsNotTakenForATruncatedOne`.
+`GrowingLogWithUpdatedHeaderIsNotTakenForATruncatedOne`. `test_large_log_that_regrows_within_one_poll_is_followed` is an expected failure.

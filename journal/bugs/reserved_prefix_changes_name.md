@@ -17,4 +17,4 @@ So files in that directory, and exact imitations of the agent's names, are still
 `.haul-removing-NAME`. The reverse case uploads `NAME.CHECKSUM`. Without the directory, names above 231 bytes are deleted in place.
 
 **Test.** `test_file_with_the_prefix_of_a_backup_keeps_its_name` and `test_scan_restores_only_prefixed_names_with_a_valid_checksum`,
-which fail without the fix.
+which fail without the fix. [The directory](quarantine_directory_changes_path.md) has an expected failure.

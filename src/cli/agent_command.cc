@@ -35,6 +35,7 @@ ordered_json convert_to_json(const agent::AgentStatus& status) {
                       {"failed_file_count", status.failed_file_count},
                       {"retained_file_count", status.retained_file_count},
                       {"on_request_file_count", status.on_request_file_count},
+                      {"waiting_backup_count", status.waiting_backup_count},
                       {"saved_file_count", status.saved_file_count},
                       {"saved_bytes", status.saved_bytes},
                       {"dropped_file_count", status.dropped_file_count},
@@ -98,6 +99,10 @@ void print_status(const agent::AgentStatus& status) {
                          format_byte_count(status.saved_bytes), status.retained_file_count));
   if (status.on_request_file_count > 0) {
     print_line("kept until requested: " + format_file_count(status.on_request_file_count));
+  }
+  if (status.waiting_backup_count > 0) {
+    print_line("backups in state_dir that wait for space in the spool: " +
+               format_file_count(status.waiting_backup_count));
   }
   print_line("control connection: " +
              (status.control_server.empty() ? "none" : status.control_server));

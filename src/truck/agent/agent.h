@@ -57,7 +57,7 @@ class Agent : public Task {
   // The kernel has just refused to send a packet.
   virtual void handle_send_error(const std::string& interface_name, const std::string& message) = 0;
 
-  // Everything but `truck`.
+  // Everything but `truck` and `waiting_backup_count`.
   [[nodiscard]] virtual AgentStatus get_status() const = 0;
   // Of every client.
   [[nodiscard]] virtual std::vector<upload::LinkStatus> list_paths() const = 0;

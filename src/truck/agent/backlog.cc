@@ -108,6 +108,7 @@ void Backlog::link_entry(Entries::iterator position) {
   unsaved_bytes_ += count_unsaved_bytes(entry);
   if (entry.timer != kNever) timers_.insert(position);
   if (entry.state != FileState::kReady) return;
+  ready_bytes_ += entry.file.stat.size;
   queues_[{entry.upload_class, entry.file.is_bulk()}].insert(position);
 }
 
@@ -117,6 +118,7 @@ void Backlog::unlink_entry(Entries::iterator position) {
   unsaved_bytes_ -= count_unsaved_bytes(entry);
   timers_.erase(position);
   if (entry.state != FileState::kReady) return;
+  ready_bytes_ -= entry.file.stat.size;
   const auto queue = queues_.find({entry.upload_class, entry.file.is_bulk()});
   queue->second.erase(position);
   if (queue->second.empty()) queues_.erase(queue);

@@ -101,6 +101,7 @@ class Backlog {
   }
   // Without the temporary, retained and held files.
   [[nodiscard]] std::uint64_t get_unsaved_bytes() const { return unsaved_bytes_; }
+  [[nodiscard]] std::uint64_t get_ready_bytes() const { return ready_bytes_; }
 
  private:
   // By failure count, modification time and path. A failure count alone is a valid key.
@@ -131,6 +132,7 @@ class Backlog {
   absl::btree_set<Entries::iterator, TimerOrder> timers_;
   std::array<std::uint64_t, static_cast<std::size_t>(FileState::kCount)> state_counts_{};
   std::uint64_t unsaved_bytes_ = 0;
+  std::uint64_t ready_bytes_ = 0;
 };
 
 }  // namespace haul::agent

@@ -28,7 +28,8 @@ AgentStatus describe_queues(const SpoolContext& context, const Backlog& backlog,
                      .retained_file_count = backlog.get_file_count(FileState::kRetained),
                      .dropped_file_count = truck.dropped_file_count,
                      .dropped_bytes = truck.dropped_bytes,
-                     .on_request_file_count = backlog.get_file_count(FileState::kHeld)};
+                     .on_request_file_count = backlog.get_file_count(FileState::kHeld),
+                     .pending_bytes = backlog.get_ready_bytes()};
   status.backlog_file_count = status.settling_file_count + status.failed_file_count +
                               backlog.get_file_count(FileState::kReady);
   std::map<UploadClass, ClassStatus> classes;
@@ -45,8 +46,12 @@ AgentStatus describe_queues(const SpoolContext& context, const Backlog& backlog,
     entry.committed_bytes += transfer->get_committed_bytes();
     if (transfer->is_backing_off()) {
       ++status.failed_file_count;
+    } else if (transfer->is_idle()) {
+      ++status.settling_file_count;
     } else {
-      ++(transfer->is_idle() ? status.settling_file_count : entry.file_count);
+      ++entry.file_count;
+      status.pending_bytes +=
+          file.stat.size - std::min(file.stat.size, transfer->get_committed_bytes());
     }
   }
   std::uint8_t sending_priority = 0;

@@ -62,11 +62,13 @@ struct AgentStatus {
   std::uint64_t on_request_file_count = 0;  // Not part of the backlog.
   std::string control_server;               // Empty without a control connection.
   std::vector<upload::DocumentReport> documents;
+  std::uint64_t pending_bytes = 0;         // Uncommitted, of the files in ClassStatus::file_count.
+  std::uint64_t waiting_backup_count = 0;  // In the state directory, without space in the spool.
 
   HAUL_FIELDS(truck, is_paused, backlog_file_count, backlog_bytes, settling_file_count,
               failed_file_count, retained_file_count, saved_file_count, saved_bytes, last_error,
               last_error_age_seconds, classes, links, dropped_file_count, dropped_bytes,
-              on_request_file_count, control_server, documents)
+              on_request_file_count, control_server, documents, pending_bytes, waiting_backup_count)
 };
 
 }  // namespace haul::agent

@@ -137,6 +137,11 @@ void restore_overflow_backups(const std::filesystem::path& state_directory,
   }
 }
 
+std::size_t count_overflow_backups(const std::filesystem::path& state_directory,
+                                   const std::string& hidden_suffix) {
+  return list_backups(state_directory / kOverflowDirectoryName, hidden_suffix).size();
+}
+
 bool restore_truncated_backup(const std::filesystem::path& state_directory,
                               const std::filesystem::path& spool_directory,
                               const std::string& hidden_suffix, std::uint64_t min_free_bytes) {

@@ -28,6 +28,9 @@ std::filesystem::path rename_overflow_backup(const std::filesystem::path& state_
 void restore_overflow_backups(const std::filesystem::path& state_directory,
                               const std::filesystem::path& spool_directory,
                               const std::string& hidden_suffix, std::uint64_t min_free_bytes);
+// Blocks. Counts the backups that wait for space in the spool.
+std::size_t count_overflow_backups(const std::filesystem::path& state_directory,
+                                   const std::string& hidden_suffix);
 // Blocks. Moves one backup of a truncated log into the spool, without an allowance for the growth
 // of the log, so call it only while uploads keep up. Returns false if none fits.
 bool restore_truncated_backup(const std::filesystem::path& state_directory,

@@ -63,9 +63,7 @@ Duration read_suspended_time() {
 }
 
 bool do_uploads_keep_up(const AgentStatus& status) {
-  std::uint64_t committed_bytes = 0;
-  for (const ClassStatus& entry : status.classes) committed_bytes += entry.committed_bytes;
-  const bool is_drained = status.backlog_bytes <= committed_bytes + kMaxDrainedBacklogBytes;
+  const bool is_drained = status.pending_bytes <= kMaxDrainedBacklogBytes;
   return !status.is_paused && !status.control_server.empty() &&
          std::ranges::all_of(status.classes, [&](const ClassStatus& entry) {
            return entry.file_count == 0 || (is_drained && entry.state == "sending");
@@ -334,17 +332,21 @@ class Service final : private Task {
 
   // While uploads keep up, a backup leaves the spool before its log needs the space.
   void restore_waiting_backup() {
-    if (is_restoring_backup_ || !do_uploads_keep_up(agent_->get_status())) return;
-    is_restoring_backup_ = true;
+    if (std::exchange(is_restoring_backup_, true)) return;
     const auto is_restored = std::make_shared<bool>();
+    const auto backup_count = std::make_shared<std::size_t>();
     executor_.submit(
-        [is_restored, startup = configuration_.settings.startup, suffix = backups_->get_suffix(),
+        [is_restored, backup_count, may_restore = do_uploads_keep_up(agent_->get_status()),
+         startup = configuration_.settings.startup, suffix = backups_->get_suffix(),
          min_free_bytes = configuration_.settings.spool.min_free_bytes] {
-          *is_restored = restore_truncated_backup(startup.state_directory, startup.spool_directory,
+          *is_restored = may_restore &&
+                         restore_truncated_backup(startup.state_directory, startup.spool_directory,
                                                   suffix, min_free_bytes);
+          *backup_count = count_overflow_backups(startup.state_directory, suffix);
         },
-        [this, is_restored] {
+        [this, is_restored, backup_count] {
           is_restoring_backup_ = false;
+          waiting_backup_count_ = *backup_count;
           if (*is_restored) agent_->request_scan();
         });
   }
@@ -502,6 +504,7 @@ class Service final : private Task {
   [[nodiscard]] AgentStatus get_status() const {
     AgentStatus status = agent_->get_status();
     status.truck = configuration_.credentials->get_identity().name;
+    status.waiting_backup_count = waiting_backup_count_;
     return status;
   }
 
@@ -558,6 +561,7 @@ class Service final : private Task {
   bool is_updating_unsent_backups_ = false;
   bool may_have_unsent_backups_ = true;
   bool is_restoring_backup_ = false;
+  std::size_t waiting_backup_count_ = 0;
   bool is_stopping_ = false;
   std::map<std::string, runtime::WireByteCounts> metered_bytes_;
   TimePoint next_meter_time_;
