@@ -9,6 +9,7 @@ import pytest
 
 from harness import wait_until
 from harness.agents import Agent
+from harness.fault_cluster import FAKETIME_LIBRARY
 from harness.monitoring import MonitoredServer, start_monitored_cluster
 from harness.uploads import Route
 from test_fleet_control import wait_for_truck
@@ -90,12 +91,39 @@ def test_reports_continue_after_a_snapshot_of_an_earlier_boot(testbed):
     apply_configuration(server)
 
 
+def make_clock_wrapper(offset_seconds):
+    """Advances the monotonic and the system clock, so a later start without it rewinds both."""
+    return ["unshare", "--time", "--monotonic", offset_seconds, "env",
+            f"LD_PRELOAD={FAKETIME_LIBRARY}", f"FAKETIME=+{offset_seconds}",
+            "FAKETIME_DONT_FAKE_MONOTONIC=1", "FAKETIME_FORCE_MONOTONIC_FIX=0"]
+
+
 @pytest.mark.privileged
-def test_replica_restores_nothing_from_before_a_snapshot_of_the_same_boot(testbed):
+@pytest.mark.skipif(not FAKETIME_LIBRARY, reason="libfaketime is not installed")
+def test_listings_continue_after_a_recent_snapshot(testbed):
+    servers = start_monitored_cluster(testbed, is_routable=False)
+    agent = create_agent(testbed, servers[0])
+    agent.add_file("a.mp4", 10)
+    agent.start(wrapper=make_clock_wrapper(200))
+    wait_for_listing(servers[0], ["a.mp4"])
+    assert agent.process.stop() == 0
+    agent.add_file("b.mp4", 10)
+    agent.start()
+    for server in servers:
+        wait_for_listing(server, ["a.mp4", "b.mp4"])
+
+
+@pytest.mark.privileged
+@pytest.mark.parametrize("wrapper", [["unshare", "--time", "--monotonic", 3600], pytest.param(
+    make_clock_wrapper(3600), marks=[
+        pytest.mark.skipif(not FAKETIME_LIBRARY, reason="libfaketime is not installed"),
+        pytest.mark.xfail(raises=AssertionError, strict=True,
+                          reason="journal/bugs/snapshot_rewinds_report_sequence.md")])])
+def test_replica_restores_nothing_from_before_a_snapshot_of_the_same_boot(testbed, wrapper):
     servers = server, _, stopped_server = start_monitored_cluster(testbed, is_routable=False)
     agent = create_agent(testbed, server)
     agent.add_file("a.mp4", 10)
-    agent.start(wrapper=["unshare", "--time", "--monotonic", 3600])
+    agent.start(wrapper=wrapper)
     wait_until((stopped_server.data_directory / "listings" / b"truck-1".hex()).exists,
                "the copy of the first listing")
     time.sleep(2)  # The report is forwarded, and the truck's date advances.

@@ -6,7 +6,7 @@
 
 **Cause.** Sequences were compared when a listing was read or copied, but one that arrived always replaced the stored one.
 
-**Fix.** A listing that precedes the stored one by at most five minutes is discarded.
+**Fix.** A listing that precedes the stored one by at most five minutes is discarded, unless [the truck has connected since](recent_snapshot_discards_listings.md).
 
 **Remaining.** An older one is still stored, since it equals the listing of [a truck that has returned to a snapshot](snapshot_rewinds_report_sequence.md). Discarding it would stop that truck's listings.
 

@@ -1,4 +1,4 @@
-# After a truck returned to a snapshot, old reports outranked new ones
+# After a truck returned to a snapshot, old reports outranked new ones (open)
 
 **Found by** an independent test of [the order of reports](fast_server_clock_restores_old_report.md), whose second fix caused it.
 
@@ -14,4 +14,5 @@ rewound too, a server that sees a sequence go back by over five minutes orders a
 
 **Cost.** About 6 bytes in each report and listing, and one report after a step of the truck's clock. The servers' dates decide across a backward step.
 
-**Test.** The snapshot tests of `tests/test_fleet_report_order.py` failed without the fix; also `TruckRegistryTest`.
+**Test.** The snapshot tests of `tests/test_fleet_report_order.py` failed without the fix; also `TruckRegistryTest`. The case of
+`test_replica_restores_nothing_from_before_a_snapshot_of_the_same_boot` that rewinds both clocks is an expected failure.

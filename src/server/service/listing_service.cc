@@ -2,8 +2,6 @@
 
 #include <spdlog/spdlog.h>
 
-#include "server/fleet/truck_registry.h"
-
 namespace haul::server {
 namespace {
 
@@ -21,6 +19,12 @@ bool is_later_listing(const fleet::StoredListing& left, const fleet::StoredListi
   return is_later_sequence(left.sequence, right.sequence)
       .value_or(rank_report_time(left.report_time_ms, now_ms) >
                 rank_report_time(right.report_time_ms, now_ms));
+}
+
+// A truck that has returned to a snapshot has an earlier sequence too, but has connected since.
+bool is_listing_delayed(const fleet::StoredListing& listing, const fleet::StoredListing& stored) {
+  return listing.handshake_time_ms <= stored.report_time_ms &&
+         is_sequence_delayed(listing.sequence, stored.sequence);
 }
 
 Expected<fleet::StoredListing> select_latest_listing(
@@ -50,6 +54,8 @@ bool ListingService::accept_document(const std::string& truck, upload::TruckDocu
   if (document.id.kind != upload::DocumentKind::kSpoolListing) return true;
   fleet::StoredListing listing{truck, clock_.read_time_ms(), std::move(document.content),
                                document.sequence};
+  for (const admin::TruckStatus& status : trucks_.find_truck(truck).trucks)
+    listing.handshake_time_ms = status.handshake_time_ms;
   if (!start_save(listing)) return false;
   loop_.post([this, truck, query = encode_tagged(PeerQuery(ListingQuery{std::move(listing)}))] {
     peers_.send_query(peers_.list_replicas(truck), query, [](const cluster::QueryAnswers&) {});
@@ -67,8 +73,7 @@ bool ListingService::start_save(fleet::StoredListing listing) {
   const std::size_t size = listing.frame.size() + kListingOverheadSize;
   unsaved_bytes_ += size;
   file_pool_.submit([this, size, entry, listing = std::move(listing)] {
-    if (!is_sequence_delayed(listing.sequence, load_header(listing.truck).sequence))
-      save_listing(listing);
+    if (!is_listing_delayed(listing, load_header(listing.truck))) save_listing(listing);
     const std::lock_guard worker_lock(mutex_);
     unsaved_bytes_ -= size;
     unsaved_trucks_.erase(entry);
