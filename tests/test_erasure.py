@@ -245,6 +245,35 @@ def test_a_forward_step_adds_no_age_to_an_earlier_boot(testbed, monkeypatch, ser
     assert list_names(tier.servers[0]) == []
 
 
+@pytest.mark.privileged
+@pytest.mark.skipif(not FAKETIME_LIBRARY, reason="libfaketime is not installed")
+def test_one_slow_boot_in_a_cluster_postpones_no_erasure(testbed, monkeypatch):
+    tier = IngestTier(testbed, "", 3)
+    tier.send_files(write_files(testbed, {"clip": 10}))
+    start_haul = testbed.start_haul
+
+    def set_next_boot(offset):
+        boot_id_path = testbed.make_path("boot_id")
+        boot_id_path.write_text(offset)
+        monkeypatch.setattr(testbed, "start_haul", functools.partial(start_haul, wrapper=[
+            "unshare", "--mount", "sh", "-c",
+            'mount --bind "$0" /proc/sys/kernel/random/boot_id && exec "$@"', boot_id_path,
+            "env", f"LD_PRELOAD={FAKETIME_LIBRARY}", f"FAKETIME={offset}",
+            "FAKETIME_DONT_FAKE_MONOTONIC=1", "FAKETIME_FORCE_MONOTONIC_FIX=0"]))
+
+    assert [server.process.stop() for server in tier.servers] == [0] * 3
+    set_next_boot("+12d")
+    tier.start()
+    server, _, slow_server = tier.servers
+    assert slow_server.process.stop() == 0
+    set_next_boot("+2d")
+    slow_server.start()
+    set_next_boot("+12d")  # For the commands.
+    wait_until(lambda: server.run_admin("erase", "--older-than", "30d", "--yes").returncode == 0
+               and call_api(server, "/v1/clock")["steps"], "the step of the slow server")
+    assert run_erase(server, "--older-than", "7d", "--yes")[1]["version_count"] == 1
+
+
 @pytest.mark.skipif(not FAKETIME_LIBRARY, reason="libfaketime is not installed")
 @pytest.mark.parametrize("is_peer_down", [False, True])
 def test_one_fast_host_of_a_cluster_ages_no_version(testbed, monkeypatch, is_peer_down):

@@ -66,6 +66,7 @@ class Node final : public Task, public catalog::Coordinator {
 
   // The date that a completion would get now.
   [[nodiscard]] std::int64_t estimate_completion_unix_seconds() const;
+  [[nodiscard]] bool has_clock_majority() const;
   // Thread-safe. See ingest::RouteFinder.
   [[nodiscard]] ingest::Route find_route(const std::string& truck,
                                          ingest::SessionActivity activity) const;

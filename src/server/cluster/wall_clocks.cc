@@ -55,4 +55,12 @@ std::int64_t estimate_save_unix_seconds(const Context& context) {
                                                                       : own_seconds;
 }
 
+bool has_clock_majority(const Context& context) {
+  if (!context.placement) return false;
+  const std::vector<std::int64_t> times = list_clock_times(context, /*subtracts_leads=*/true);
+  const std::int64_t max_seconds = estimate_save_unix_seconds(context) + kMaxClockLagSeconds;
+  return 2 * (std::ranges::upper_bound(times, max_seconds) - times.begin()) >
+         std::ranges::count_if(context.placement->get_map().servers, &ServerEntry::is_voter);
+}
+
 }  // namespace haul::cluster

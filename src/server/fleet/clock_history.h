@@ -16,9 +16,10 @@ class ClockHistory {
   // during this process are detected.
   ClockHistory(const std::string& server_name, const std::string& boot_id, Duration start_uptime);
 
-  // Returns the document to merge into `table`, at the first reading of a boot and after a step.
-  std::optional<Document> record_reading(const DocumentTable& table, Duration date,
-                                         Duration uptime);
+  // Returns the document to merge into `table`, at the first reading of a boot, after a step, and
+  // when `date` first comes from the clocks of a majority of the servers (`has_majority`).
+  std::optional<Document> record_reading(const DocumentTable& table, Duration date, Duration uptime,
+                                         bool has_majority);
 
  private:
   std::string key_;

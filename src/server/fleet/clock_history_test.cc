@@ -11,11 +11,12 @@ namespace {
 class ClockHistoryTest : public testing::Test {
  protected:
   // Returns the date that a clock with `offset` gives half an hour after it was set.
-  Duration run_with_offset(Duration offset) {
+  Duration run_with_offset(Duration offset, bool has_majority = true) {
     for (int minute = 0; minute < 60; ++minute) {
       uptime_ += 1min;
       time_ += 1min;
-      if (const auto document = history_.record_reading(table_, time_ + offset, uptime_)) {
+      if (const auto document =
+              history_.record_reading(table_, time_ + offset, uptime_, has_majority)) {
         EXPECT_EQ(table_.merge_document(std::make_shared<Document>(*document)), true);
       }
     }
@@ -86,12 +87,58 @@ TEST_F(ClockHistoryTest, SettingTheClockAtEachBootCorrectsNoLaterDate) {
   EXPECT_EQ(get_correction(date), 25h);
 }
 
+TEST_F(ClockHistoryTest, OutvotedSettingCorrectsOnlyItsOwnDates) {
+  const Duration date = run_with_offset(0h);
+  time_ += 300h;
+  reboot_host("second");
+  const Duration slow_date = run_with_offset(-240h, /*has_majority=*/false);
+  run_with_offset(0h);
+  EXPECT_EQ(get_correction(date), 0h);
+  EXPECT_EQ(get_correction(slow_date), 240h);
+  run_with_offset(25h);
+  EXPECT_EQ(get_correction(date), 25h);
+  EXPECT_EQ(get_correction(slow_date), 265h);
+}
+
+TEST_F(ClockHistoryTest, SettingThatAMajorityHasGivenOnceCorrectsEarlierBoots) {
+  const Duration date = run_with_offset(0h);
+  reboot_host("second");
+  for (const bool has_majority : {false, true, false}) run_with_offset(0h, has_majority);
+  run_with_offset(25h, /*has_majority=*/false);
+  EXPECT_EQ(get_correction(date), 25h);
+}
+
+TEST_F(ClockHistoryTest, CorrectionOfAFastBootCancelsNoLaterStep) {
+  const Duration date = run_with_offset(0h);
+  reboot_host("second");
+  for (const Duration offset : {72h, 0h, 25h}) run_with_offset(offset);
+  EXPECT_EQ(get_correction(date), 25h);
+}
+
+TEST_F(ClockHistoryTest, RevertedBackwardStepCorrectsNoEarlierBoot) {
+  const Duration date = run_with_offset(0h);
+  time_ += 300h;
+  reboot_host("second");
+  for (const Duration offset : {0h, -72h, -1h, 0h}) run_with_offset(offset);
+  EXPECT_EQ(get_correction(date), 0h);
+  run_with_offset(25h);
+  EXPECT_EQ(get_correction(date), 25h);
+}
+
+// An expected failure: journal/bugs/fast_boot_cancels_step_correction.md.
+TEST_F(ClockHistoryTest, CorrectsAStepThatRepeatsTheErrorOfAFastBoot) {
+  const Duration date = run_with_offset(0h);
+  reboot_host("second");
+  for (const Duration offset : {25h, 0h, 25h}) run_with_offset(offset);
+  EXPECT_NONFATAL_FAILURE(EXPECT_EQ(get_correction(date), 25h), "get_correction");
+}
+
 TEST_F(ClockHistoryTest, CountsOnceAStepThatSeveralServersRecord) {
   const Duration date = run_with_offset(0h);
   ClockHistory peer_history("server-2", "first", uptime_);
   for (const Duration offset : {0min, 1min}) {
     for (ClockHistory* history : {&peer_history, &history_}) {
-      if (const auto document = history->record_reading(table_, time_ + offset, uptime_))
+      if (const auto document = history->record_reading(table_, time_ + offset, uptime_, true))
         table_.merge_document(std::make_shared<Document>(*document));
     }
   }

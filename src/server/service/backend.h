@@ -36,6 +36,9 @@ class Backend {
   [[nodiscard]] tls::UnixTime estimate_lower_median_time() const {
     return cluster_->get_node().estimate_median_unix_seconds();
   }
+  [[nodiscard]] bool has_clock_majority() const {
+    return is_single_ || cluster_->get_node().has_clock_majority();
+  }
   // Null on a single server, and until a map is known.
   [[nodiscard]] std::shared_ptr<const cluster::Placement> get_placement() const;
   // On a single server, no query arrives and none is answered.

@@ -24,7 +24,8 @@ std::optional<tls::UnixTime> ClockHistoryService::record_reading() {
   const std::optional<tls::UnixTime> time = backend_.estimate_save_time();
   if (!time) return std::nullopt;
   fleet::DocumentStore& store = documents_.get_store();
-  auto document = history_.record_reading(store.get_table(), *time * 1s, runtime::read_uptime());
+  auto document = history_.record_reading(store.get_table(), *time * 1s, runtime::read_uptime(),
+                                          backend_.has_clock_majority());
   // A full table refuses it, and the next reading repeats it.
   if (document && store.merge_document(std::move(*document)))
     documents_.get_replicator().announce_changes();
