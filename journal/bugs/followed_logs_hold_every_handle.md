@@ -21,5 +21,6 @@ In the case above, the agent then saved 120 files in 90 s, and all eight logs ha
 reopening would repeat their bytes in flight.
 
 **Cost.** While the credit is short, each slice takes a round trip to open and repeats the bytes in flight, and a log can wait behind a file of a lower priority.
+At 60 kbit/s, an independent test measured 25% fewer committed bytes with time slices (one run).
 
 **Test.** `OpenCreditTest`. Six cases fail without the fix, and `ABlockedLogYieldsItsHandle` with the failed attempt.

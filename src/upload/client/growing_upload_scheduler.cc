@@ -8,8 +8,8 @@ namespace {
 // Growing uploads leave this many handles to waiting files, but at most half of the open credit.
 constexpr std::size_t kMaxReservedHandleCount = 8;
 
-// In the order of admission.
-enum class Precedence : std::uint8_t { kUrgent, kWithinTimeSlice, kWaiting };
+// In the order of admission. An urgent upload without a handle waits for the end of a time slice.
+enum class Precedence : std::uint8_t { kUrgentOpen, kWithinTimeSlice, kUrgentWaiting, kWaiting };
 
 struct Candidate {
   Precedence precedence;
@@ -25,8 +25,12 @@ void GrowingUploadScheduler::defer_uploads(TimePoint now, UploadQueue& queue,
   const std::size_t file_count = queue.get_pending_uploads().size() - uploads.size();
   const std::size_t handle_count =
       open_credit - std::min({file_count, open_credit / 2, kMaxReservedHandleCount});
-  for (const auto& [rank, upload] : uploads) upload->is_deferred = false;
-  if (uploads.size() <= handle_count) return;
+  const bool has_enough_handles = uploads.size() <= handle_count;
+  for (const auto& [rank, upload] : uploads) {
+    upload->is_deferred = false;
+    if (has_enough_handles && upload->handle == 0) upload->admission_sequence = ++admission_count_;
+  }
+  if (has_enough_handles) return;
 
   const Priority lowest_priority = queue.get_pending_uploads().rbegin()->first.priority;
   std::vector<Candidate> candidates;
@@ -34,7 +38,7 @@ void GrowingUploadScheduler::defer_uploads(TimePoint now, UploadQueue& queue,
     if (upload->handle == 0 && now < upload->reopen_time) continue;
     Precedence precedence = Precedence::kWaiting;
     if (rank.priority > lowest_priority && candidates.size() < handle_count / 2) {
-      precedence = Precedence::kUrgent;
+      precedence = upload->handle != 0 ? Precedence::kUrgentOpen : Precedence::kUrgentWaiting;
     } else if (upload->handle != 0 && !openings.at(upload->handle).has_used_time_slice(now)) {
       precedence = Precedence::kWithinTimeSlice;
     }
@@ -46,7 +50,7 @@ void GrowingUploadScheduler::defer_uploads(TimePoint now, UploadQueue& queue,
   for (std::size_t index = 0; index < candidates.size(); ++index) {
     const auto [precedence, upload] = candidates[index];
     if (index < handle_count) {
-      if (precedence == Precedence::kWaiting) upload->admission_sequence = ++admission_count_;
+      if (precedence >= Precedence::kUrgentWaiting) upload->admission_sequence = ++admission_count_;
       continue;
     }
     upload->is_deferred = true;

@@ -105,6 +105,39 @@ TEST_F(OpenCreditTest, AnUrgentLogKeepsItsHandle) {
   expect_log_gaps_below(20s);
 }
 
+// The parameter is the interval between the writes to an urgent log, in steps of 100 ms.
+class IntermittentLogTest : public OpenCreditTest, public testing::WithParamInterface<int> {};
+
+TEST_P(IntermittentLogTest, UrgentLogsDoNotStarveOtherLogs) {
+  start_with_open_credit(4);
+  add_logs(2, 1);
+  add_logs(6);
+  for (int index = 0; index < 10; ++index)
+    enqueue_file(fmt::format("file-{}", index), 20 * kMebibyte);
+  for (int step = 0; step < 900; ++step) {
+    for (std::size_t index = 0; index < logs_.size(); ++index) {
+      if (index >= 2 || step % GetParam() == 0) logs_[index].source->append_bytes(100);
+    }
+    run_until(get_time() + 100ms);
+  }
+  EXPECT_LT(to_seconds(find_longest_log_gap(logs_.front())), 8);
+  expect_log_gaps_below(35s);
+}
+
+INSTANTIATE_TEST_SUITE_P(WriteIntervals, IntermittentLogTest, testing::Values(8, 10, 20));
+
+TEST_F(OpenCreditTest, ArrivingFilesDoNotAlwaysInterruptTheSameLog) {
+  start_with_open_credit(2);
+  add_logs(2);
+  for (int step = 0; step < 1200; ++step) {
+    if (step % 10 == 0) logs_[0].source->append_bytes(100);
+    logs_[1].source->append_bytes(100);
+    if (step % 15 == 0) enqueue_file(fmt::format("file-{}", step), 1000);
+    run_until(get_time() + 100ms);
+  }
+  expect_log_gaps_below(20s);
+}
+
 TEST_F(OpenCreditTest, ABlockedLogYieldsItsHandle) {
   start_with_open_credit(2);
   add_logs(4);
