@@ -13,5 +13,6 @@ The operator restores or deletes the file, and restarts it. Uploads continue, an
 **Rejected.** Refusing to start, or reporting "not ready": one flipped bit would stop all uploads.
 
 **Cost.** Orders and `erase` by age wait for the operator. Until then, a truck with a new state receives only the orders of the intact files.
+A write still applies in memory, as a revocation must, so a `haul request` that exits with 75 and "no majority" can take effect.
 
 **Test.** `test_a_single_server_denies_no_order_of_a_damaged_file` in `tests/test_fleet_orders.py` fails without the fix.
