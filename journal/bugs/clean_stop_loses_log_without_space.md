@@ -22,6 +22,9 @@ Without systemd, a start [reopens the log through `/proc`](restart_completes_ope
 **Rejected.** [A hard link](killed_agent_loses_deleted_log.md) needs no space, but stops logrotate. Punching holes into the log during
 the copy needs write permission, which the packaged agent may lack, and gives zeros to any other program that still reads the file.
 
+**Not tried.** Writing only the uncommitted tail after `ENOSPC`, as a `.truncated` file, would help if most of the log is committed.
+It must not take the space of another log's full backup, nor be uploaded if a descriptor later completes the log.
+
 **Cost.** Such a stop takes up to half of the available memory.
 
 **Why the rest stays open.** The bytes need a place that outlives the process. There is none if all of these hold:

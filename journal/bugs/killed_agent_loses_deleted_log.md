@@ -27,6 +27,9 @@ is resumed, and only if it has a writer or no backup.
 - A continuous copy of each log doubles all writes to flash, and still misses the bytes since the last poll.
 - A second process of the agent would duplicate the store, and dies with the agent's container or process group.
 
+**Not tried.** A deletion removes the log's [backup of unsent bytes](copytruncate_without_copy.md) about a second before the full copy
+exists. Keeping it would narrow the loss during an outage, but on a shared disk it can take the space that the full copy needs.
+
 **Why the rest stays open.** Linux cannot give a deleted file a name again. A power loss, or a kill without systemd, between the
 deletion and the end of the first copy still loses the unsent bytes. So does one on a disk without space for the copy. Only a link or
 a copy that precedes the deletion could prevent that, and both are rejected above.

@@ -18,6 +18,9 @@ resumes the upload from it, if the record is incomplete and has the same name an
 frees the later lines. `/proc` also needs the writer's user or `CAP_SYS_PTRACE`, which would let the agent read every process. Leaving such an upload
 partial would affect every deleted log after a shutdown, where the backup is all that exists. A log without a stored record is not resumed either.
 
+**Not tried.** Leaving the upload partial only if the log had a writer at the stop and the boot id is unchanged. That needs new state, restores
+no line, and also affects logs whose writer added nothing.
+
 **Cost.** systemd before 254 logs a warning about the unknown key. From 254 on, such a log keeps its blocks while the service is stopped.
 
 **Test.** `test_open_deleted_log_is_followed_across_restarts`, with and without a mock of the descriptor store. The rest is the expected

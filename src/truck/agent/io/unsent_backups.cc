@@ -9,6 +9,7 @@
 #include <random>
 
 #include "base/file.h"
+#include "truck/agent/file_monitor.h"
 #include "truck/agent/io/log_backups.h"
 #include "truck/agent/io/overflow_backups.h"
 #include "truck/agent/spool_path.h"
@@ -34,6 +35,17 @@ bool has_copied_bytes(SpoolFile& log, const FileDescriptor& copy, std::uint64_t 
   Buffer actual(size);
   return upload::read_at(copy, end_offset - start_offset - size, expected, "") == size &&
          log.read(end_offset - size, actual) == size && actual == expected;
+}
+
+// Whether `log` has only zeros for the last bytes in [min_offset, end_offset), unlike `copy`, which
+// holds its bytes from `start_offset` on.
+bool is_zeroed(SpoolFile& log, const FileDescriptor& copy, std::uint64_t start_offset,
+               std::uint64_t min_offset, std::uint64_t end_offset) {
+  Buffer bytes(std::min(end_offset - min_offset, kComparedSize));
+  const std::uint64_t offset = end_offset - bytes.size();
+  return log.read(offset, bytes) == bytes.size() && find_nonzero_end(bytes) == 0 &&
+         upload::read_at(copy, offset - start_offset, bytes, "") == bytes.size() &&
+         find_nonzero_end(bytes) > 0;
 }
 
 // A truncation leaves such a hole if the writer lacks O_APPEND.
@@ -190,10 +202,11 @@ Expected<> UnsentBackups::extend_backup(SpoolFile& log, Backup& backup, std::uin
 bool UnsentBackups::has_lost_bytes(const OpenLog& log, const Backup& backup, bool compares_bytes) {
   if (backup.committed_offset >= backup.end_offset) return false;
   if (log.stat.size < backup.end_offset) return true;
-  if (!compares_bytes) return false;
   // A writer may update a header or a trailer, and fill preallocated zeros.
   const std::uint64_t offset = std::midpoint(backup.committed_offset, backup.end_offset - 1);
   const FileDescriptor copy(::open(backup.path.c_str(), O_RDONLY | O_CLOEXEC));
+  if (!compares_bytes)
+    return is_zeroed(*log.file, copy, backup.start_offset, offset, backup.end_offset);
   Buffer expected(std::min(backup.end_offset - offset, kKibibyte));
   Buffer actual(expected.size());
   return upload::read_at(copy, offset - backup.start_offset, expected, "") == expected.size() &&

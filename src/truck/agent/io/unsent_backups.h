@@ -55,7 +55,8 @@ class UnsentBackups {
   [[nodiscard]] std::optional<std::uint64_t> read_usable_bytes(std::uint64_t min_free_bytes) const;
   void update_backup(TimePoint now, const OpenLog& log, std::uint64_t& usable_bytes);
   static Expected<> extend_backup(SpoolFile& log, Backup& backup, std::uint64_t end_offset);
-  // The log is shorter than its backup, or, if `compares_bytes`, has other bytes in its middle.
+  // The log is shorter than its backup. Or it has other bytes in the backup's middle, if
+  // `compares_bytes`, and otherwise zeros for the backup's end.
   static bool has_lost_bytes(const OpenLog& log, const Backup& backup, bool compares_bytes);
   // Publishes the backup, and resets it.
   void retire_backup(const std::string& log_name, bool is_truncated, Backup& backup,

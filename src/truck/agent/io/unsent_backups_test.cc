@@ -127,6 +127,20 @@ TEST_F(UnsentBackupsTest, LogThatShrinksUnderItsRecordPublishesItsBackup) {
   EXPECT_THAT(read_files(spool_.directory), ElementsAre(" unsent"));
 }
 
+TEST_F(UnsentBackupsTest, LogThatBecomesZerosUnderItsRecordPublishesItsBackupOnce) {
+  update_backups();
+  spool_.write_file("engine.log", "header" + std::string(5, '\0') + "next");
+  for (int count = 0; count < 10; ++count) update_backups();
+  EXPECT_THAT(read_files(spool_.directory), ElementsAre(" unsent"));
+}
+
+TEST_F(UnsentBackupsTest, LogThatIsUpdatedInPlaceUnderItsRecordAddsNoFile) {
+  update_backups();
+  spool_.write_file("engine.log", "updated" + std::string(3, '\0') + "bytes");
+  for (int count = 0; count < 10; ++count) update_backups();
+  EXPECT_THAT(read_files(spool_.directory), IsEmpty());
+}
+
 TEST_F(UnsentBackupsTest, PublicationKeepsTheMinimumOfFreeSpace) {
   update_backups();
   spool_.write_file("engine.log", "");
