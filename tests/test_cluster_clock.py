@@ -170,3 +170,17 @@ def test_request_through_a_slow_server_stays_open_during_an_upgrade(testbed, mon
     assert server.run_admin("request", "--truck", "truck-1", "clip.mp4").returncode == 0
     for member in (server, *peers):
         assert "pending" in member.run_admin("fleet requests").stdout
+
+
+@pytest.mark.xfail(strict=True, raises=AssertionError,
+                   reason="journal/bugs/slow_peer_reopens_expired_request.md")
+def test_slow_peer_reopens_no_expired_request_during_an_upgrade(testbed, monkeypatch):
+    server, slow_server, old_server = start_mixed_cluster(testbed, monkeypatch, 1)
+    assert server.run_admin("request", "--truck", "truck-1", "clip.mp4").returncode == 0
+    with monkeypatch.context() as context:
+        context.setattr(testbed, "binary", get_released_binary("0.2.0"))
+        restart_server(old_server, monkeypatch, "+32d")
+    restart_server(slow_server, monkeypatch, "+27d")
+    restart_server(server, monkeypatch, "+32d")
+    time.sleep(3)  # Exceeds the interval of the queries for the peers' clocks.
+    assert json.loads(server.run_admin("fleet requests", "--json").stdout)["state"] == "expired"

@@ -64,6 +64,37 @@ def test_delayed_listing_does_not_replace_a_later_one(testbed, wrapper):
     assert [list_spool_names(server) for server in servers] == [["new.mp4"]] * 3
 
 
+@pytest.mark.skipif(not FAKETIME_LIBRARY, reason="libfaketime is not installed")
+def test_delayed_report_replaces_no_later_one_after_a_backward_step_of_the_truck(testbed):
+    servers = start_monitored_cluster(testbed, is_routable=False)
+    arguments = [argument for server in servers for argument in ("--server", server.address)]
+    agent = Agent(Route(testbed, servers[0], ["--network", "udp", *arguments]),
+                  'rule = [{pattern = "*.mp4", on_request = true}]\n')
+    offset_path = testbed.make_path("clock-offset")
+    offset_path.write_text("+600\n")
+    agent.start(wrapper=[
+        "env", f"LD_PRELOAD={FAKETIME_LIBRARY}", f"FAKETIME_TIMESTAMP_FILE={offset_path}",
+        "FAKETIME_NO_CACHE=1", "FAKETIME_DONT_FAKE_MONOTONIC=1", "FAKETIME_FORCE_MONOTONIC_FIX=0"])
+    wait_for_truck(servers[0], bool)
+    time.sleep(10)  # The interval between reports.
+    paused_server = max(servers, key=lambda server: server.fetch_metrics()["connections"])
+    peer = next(server for server in servers if server is not paused_server)
+    paused_server.process.send_signal(signal.SIGSTOP)
+    old_path = agent.add_file("old.mp4", 10)
+    time.sleep(8)
+    offset_path.with_suffix(".new").write_text("+0\n")
+    offset_path.with_suffix(".new").replace(offset_path)
+    old_path.unlink()
+    agent.add_file("new.mp4", 10)
+    apply_configuration(peer)
+    wait_for_listing(peer, ["new.mp4"])
+    time.sleep(3)  # The query that forwards the listing times out after 2 s.
+    paused_server.process.send_signal(signal.SIGCONT)
+    time.sleep(5)
+    for server in servers:
+        assert (list_spool_names(server), is_configuration_applied(server)) == (["new.mp4"], True)
+
+
 @pytest.mark.privileged
 def test_reports_continue_after_a_snapshot_of_an_earlier_boot(testbed):
     server = MonitoredServer(testbed)

@@ -6,7 +6,11 @@
 
 **Cause.** Manifests keep the slow date, and only the servers' documents have the steps.
 
-**Open.** No fix was built. The archive equals that of a correct server that saved the file ten days ago, so no rule on existing archives tells the two apart.
-Counting ages from the rebuild would suspend `erase` by age for a whole retention period after every rebuild. A fix needs the steps in the archive, which is a new format.
+**Failed attempt.** A server without any record of a boot treated all earlier dates as unproven. The file stayed. But so did one that a correct
+clock had dated ten days before the rebuild, and `test_age_needs_both_clocks` failed. Counting ages from the rebuild would suspend `erase` by age
+for a whole retention period after every rebuild, so it was not kept.
+
+**Open.** A directory archive equals that of a correct server that saved the file ten days ago, so no rule on existing archives tells the two apart.
+A fix must export the steps as new objects below `.haul/`, and merge them into the documents before `erase` answers. That was not built.
 
 **Test.** `tests/known_issues/core/rebuild_forgets_clock_steps.py`, an expected failure.

@@ -12,7 +12,7 @@ rewound too, a server that sees a sequence go back by over five minutes orders a
 
 **Remaining.** A truck whose system clock stays rewound sends what a delayed message would hold. Its listings then lose against an older one that a returning replica has, and so do reports to a server that never saw the older one.
 
-**Cost.** About 6 bytes in each report and listing, and one report after a step of the truck's clock. The servers' dates decide across a backward step.
+**Cost.** About 6 bytes in each report and listing, and one report after a forward step of the truck's clock. It also [misordered reports across a backward step](backward_truck_step_restores_old_report.md).
 
 **Test.** The snapshot tests of `tests/test_fleet_report_order.py` failed without the fix; also `TruckRegistryTest`. The case of
 `test_replica_restores_nothing_from_before_a_snapshot_of_the_same_boot` that rewinds both clocks is an expected failure.

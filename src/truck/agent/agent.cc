@@ -233,10 +233,10 @@ class SpoolAgent final : public Agent {
 
   [[nodiscard]] std::optional<upload::ReportSequence> make_report_sequence() {
     if (environment_.boot_id.empty()) return std::nullopt;
-    // Each change causes a report, so it follows only steps and suspensions.
+    // Each change causes a report, so it follows only forward steps and suspensions. After a
+    // backward step, a delayed report would otherwise equal one from after a return to a snapshot.
     const Duration boot_date = environment_.read_system_time() - context_.now.time_since_epoch();
-    if (std::chrono::abs(boot_date - reported_boot_date_) >= kMinClockStepSize)
-      reported_boot_date_ = boot_date;
+    if (boot_date - reported_boot_date_ >= kMinClockStepSize) reported_boot_date_ = boot_date;
     const auto compute_hash = [](const std::string& boot_id) {
       return load_big_endian<std::uint32_t>(compute_sha256(to_bytes(boot_id)).data());
     };

@@ -1,0 +1,13 @@
+# A slow peer reopens an expired request during an upgrade (open)
+
+**Found by** an independent test of [the fix for tied clocks](fast_server_denies_request_during_upgrade.md), which caused it.
+
+**How it showed.** One of three servers ran 0.2.0, and another was five days slow. The third listed a request that had expired two days before as `pending`, and the truck uploaded its file.
+
+**Cause.** The two known clocks are tied, and the earlier one expires requests.
+
+**Open.** A correct server with a slow peer reads the same times as a fast server with a correct peer, and no message between servers of 0.2.0 has the present time to break the tie.
+
+**Rejected.** Undoing the fix. A fast server then withholds valid requests and denies their cancellation, which is worse than a late upload of a file that an operator had requested.
+
+**Test.** `test_slow_peer_reopens_no_expired_request_during_an_upgrade`, an expected failure.
