@@ -1,5 +1,6 @@
 """Servers change their export target to a copy of the archive."""
 
+import hashlib
 import os
 import shutil
 import subprocess
@@ -9,9 +10,10 @@ import pytest
 
 from harness import wait_until
 from harness.export_checks import check_downloads, export_files, make_config, write_files
+from harness.export_targets import DirectoryTarget
 from harness.ingest_tier import IngestTier, read_status
 from harness.releases import get_released_binary
-from harness.s3_stub import S3Stub, make_error
+from harness.s3_stub import S3Stub, StoredObject, make_error
 from test_archive import remove_file, run_get
 from test_archive_identity import wait_for_archive_check, wait_for_readiness
 
@@ -28,9 +30,19 @@ def make_directory_config(directory):
     return f'[export]\ndirectory = "{directory}"\ntrust_directory = true\n'
 
 
-def copy_archive(stub):
-    stub.objects.update({"new" + key.removeprefix("old"): value
-                         for key, value in list(stub.objects.items()) if key.startswith("old/")})
+def copy_archive(stub, source=None):
+    """Copies the prefix "old" of the stub `source`, by default `stub`, to the prefix "new"."""
+    stub.objects.update({
+        "new" + key.removeprefix("old"): value
+        for key, value in list((source or stub).objects.items()) if key.startswith("old/")})
+
+
+def copy_directory(stub, directory):
+    for path in directory.rglob("*"):
+        if path.is_file():
+            content = path.read_bytes()
+            stub.objects[f"new/{path.relative_to(directory)}"] = StoredObject(
+                content, hashlib.sha256(content).digest())
 
 
 def has_accepted_target(server):
@@ -47,13 +59,13 @@ def move_to_copy(tier, stub, server):
     return has_accepted_target(server)
 
 
-def export_clip(tier, truck_index):
+def export_clip(tier, truck_index, name="clip"):
     """Does not wait for the eviction, which replicas with different prefixes never finish."""
     def count_exported_copies():
         return sum(read_status(server)["metrics"]["exported_uploads"] for server in tier.servers)
 
     expected_count = count_exported_copies() + 3
-    tier.send_files(list(write_files(tier.testbed, {"clip": 1000})), f"truck-{truck_index}")
+    tier.send_files(list(write_files(tier.testbed, {name: 1000})), f"truck-{truck_index}")
     wait_until(lambda: count_exported_copies() >= expected_count, "the export")
 
 
@@ -82,23 +94,56 @@ def test_an_unresponsive_former_directory_does_not_block_a_move(testbed):
     check_downloads(tier.servers[0], files)
 
 
-def test_a_rolling_move_refuses_an_outdated_copy(testbed):
-    stub = S3Stub(testbed)
-    tier = IngestTier(testbed, make_prefix_config(stub, "old"), 4)
+def export_first_file(testbed, config):
+    """Returns four servers, the one that is no replica of the file, and the others."""
+    tier = IngestTier(testbed, config, 4)
     wait_until(lambda: all(map(has_accepted_target, tier.servers)), "every server's claim")
     export_files(tier, {"first": 1000})
     first_server, *later_servers = sorted(
         tier.servers, key=lambda server: read_status(server)["metrics"]["exported_uploads"])
+    return tier, first_server, later_servers
+
+
+def test_a_rolling_move_refuses_an_outdated_copy(testbed):
+    stub = S3Stub(testbed)
+    tier, first_server, later_servers = export_first_file(testbed, make_prefix_config(stub, "old"))
     copy_archive(stub)
     assert move_to_copy(tier, stub, first_server)
     export_clip(tier, 1)
-    for truck_index in range(2, 14):  # first_server is the first replica of some trucks.
+    for truck_index in range(2, 14):  # The moved server is the first replica of some trucks.
         export_clip(tier, truck_index)
         if any(key.startswith(f"new/truck-{truck_index}/") for key in list(stub.objects)):
             break
     assert not any(move_to_copy(tier, stub, server) for server in later_servers)
     copy_archive(stub)
     wait_until(lambda: all(map(has_accepted_target, tier.servers)), "every server's claim")
+
+
+def test_a_rolling_move_to_another_endpoint_refuses_an_outdated_copy(testbed):
+    former_stub, stub = S3Stub(testbed), S3Stub(testbed)
+    tier, first_server, later_servers = export_first_file(
+        testbed, make_prefix_config(former_stub, "old"))
+    copy_archive(stub, former_stub)
+    assert move_to_copy(tier, stub, first_server)
+    for truck_index in range(1, 21):
+        export_clip(tier, truck_index)
+    for truck_index in range(1, 21):  # Each server's highest recorded manifest is then in `stub`.
+        if any(key.startswith(f"new/truck-{truck_index}/clip@") for key in list(stub.objects)):
+            export_clip(tier, truck_index, "later")
+    assert not all([move_to_copy(tier, stub, server) for server in later_servers])
+    copy_archive(stub, former_stub)
+    wait_until(lambda: all(map(has_accepted_target, tier.servers)), "every server's claim")
+
+
+def test_a_move_from_a_directory_to_s3_refuses_an_outdated_copy(testbed):
+    target, stub = DirectoryTarget(testbed), S3Stub(testbed)
+    tier, server, _ = export_first_file(testbed, make_config(target))
+    copy_directory(stub, target.directory)
+    export_files(tier, {"clip": 1000})
+    tier.wait_for_metric("exported_uploads", 6)
+    assert not move_to_copy(tier, stub, server)
+    copy_directory(stub, target.directory)
+    wait_until(lambda: has_accepted_target(server), "the claim of the complete copy")
 
 
 def export_after_first_move(testbed, stub, server_count):
@@ -118,8 +163,6 @@ def export_after_first_move(testbed, stub, server_count):
     return tier, server, files
 
 
-@pytest.mark.xfail(raises=FalseLossError, strict=True,
-                   reason="journal/bugs/restart_during_move_reports_loss.md")
 def test_a_moved_member_denies_no_file_after_a_second_restart(testbed):
     stub = S3Stub(testbed)
     tier, server, _ = export_after_first_move(testbed, stub, 4)
@@ -127,8 +170,58 @@ def test_a_moved_member_denies_no_file_after_a_second_restart(testbed):
     time.sleep(1)  # The start time has a resolution of 1 s.
     move_to_copy(tier, stub, server)
     wait_for_readiness(tier)
+    assert run_get(server, "clip").returncode == 75
+
+
+@pytest.mark.xfail(raises=FalseLossError, strict=True,
+                   reason="journal/bugs/restart_during_move_reports_loss.md")
+def test_an_unmoved_member_denies_no_file_after_a_restart(testbed):
+    stub = S3Stub(testbed)
+    tier, server, peers = export_first_file(testbed, make_prefix_config(stub, "old"))
+    copy_archive(stub)
+    assert all(move_to_copy(tier, stub, peer) for peer in peers)
+    wait_for_readiness(tier)
+    export_files(tier, {"clip": 1000})
+    time.sleep(1)  # The start time has a resolution of 1 s.
+    server.process.kill()
+    tier.config_path.write_text(make_prefix_config(stub, "old"))
+    server.start()
+    wait_until(lambda: has_accepted_target(server), "the claim")
+    wait_for_readiness(tier)
     if run_get(server, "clip").returncode == 1:
-        raise FalseLossError("prefix=old has the object that get reports as lost")
+        raise FalseLossError("prefix=new has the object that get reports as lost")
+
+
+def test_removed_versions_that_the_archive_has_lost_do_not_delay_the_scrub(testbed):
+    stub = S3Stub(testbed)
+    tier = IngestTier(testbed, make_config(stub, 'scrub_interval = "10s"'), 3)
+    export_files(tier, {"z": 1000})
+    backup = {key: value for key, value in list(stub.objects.items()) if "/z@" not in key}
+    export_files(tier, {f"clip-{index}": 1000 for index in range(40)})
+    stub.objects = backup
+    tier.servers[0].run_admin("erase", "--truck", "truck-1", "--yes", "--prefix", "clip")
+    wait_until(lambda: any("has lost object truck-1/z@" in server.process.read_stderr()
+                           for server in tier.servers), "the scrub of z", timeout_s=40)
+
+
+def test_a_member_accepts_a_target_whose_loss_its_peers_have_accepted(testbed):
+    stub = S3Stub(testbed)
+    tier = IngestTier(testbed, make_prefix_config(stub, "lost"), 3)
+    files = export_files(tier, {"first": 1000})
+    tier.wait_for_metric("exported_uploads", 3)
+    server, *peers = tier.servers
+    cluster_id = stub.objects["lost/.haul/cluster-id"].content.decode().strip()
+    for settings, message in [("", "target has changed"),
+                              (f'cluster_id = "{cluster_id}"', "target answers")]:
+        tier.config_path.write_text(make_prefix_config(stub, "new", settings))
+        for peer in peers:
+            peer.process.kill()
+            peer.start()
+            wait_until(lambda: message in peer.process.read_stderr(), message)
+    assert move_to_copy(tier, stub, server)
+    wait_for_archive_check(tier)
+    assert run_get(server, "first").returncode == 1
+    assert remove_file(server, files).returncode == 0
 
 
 @pytest.mark.parametrize("server_count", [3, 4])

@@ -21,7 +21,7 @@ Versions of release 0.1 without a manifest, and removals before the first manife
 **Cost.** A few more listings of the former target at a move. One HEAD for each removal of a file that was exported since the server's start.
 If an archive loses such an object and its manifest, but not its owner, `get` and `remove` exit with 75 until a restart or the scrub.
 
-**Limit.** [A further restart during the move](restart_during_move_reports_loss.md) ends this check for the earlier exports.
+**Limit.** [A restart of a member that has not moved](restart_during_move_reports_loss.md) ends this check for the earlier exports.
 
 **Test.** `test_a_rolling_move_refuses_an_outdated_copy` and `test_a_moved_member_denies_no_file_of_the_former_target`, which failed without the fixes,
 and `test_a_cluster_reports_an_object_that_was_lost_with_its_manifest`.

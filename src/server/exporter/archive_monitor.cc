@@ -20,6 +20,10 @@ constexpr const char* kVerifiedLocationKey = "export_verified_location";
 // The same for the last target that was refused while `cluster_id` was not set. Only there does
 // setting it accept the loss of the exported files; a permanent `cluster_id` confirms no location.
 constexpr const char* kRefusedLocationKey = "export_refused_location";
+// Holds the Unix time, in seconds, at which kVerifiedLocationKey was last replaced.
+constexpr const char* kMoveTimeKey = "export_move_time";
+// The assumed maximum duration of a rolling move.
+constexpr Duration kMaxMoveDuration = 7 * 24h;
 
 Buffer encode_location(const ExportConfig& config) {
   if (config.s3)
@@ -45,6 +49,17 @@ bool has_stored_location(const Context& context) {
 
 bool is_current_location(const Context& context, const char* metadata_key) {
   return context.store.get_metadata(metadata_key) == encode_location(context.config);
+}
+
+bool has_location_changed(const Context& context) {
+  return has_stored_location(context) && !is_current_location(context, kVerifiedLocationKey);
+}
+
+bool has_recent_move(const Context& context) {
+  if (has_location_changed(context)) return true;
+  const auto move_seconds = decode<std::uint64_t>(context.store.get_metadata(kMoveTimeKey));
+  return move_seconds &&
+         std::cmp_less(context.start_unix_seconds - kMaxMoveDuration / 1s, *move_seconds);
 }
 
 bool is_id_configured(const Context& context) {
@@ -83,7 +98,10 @@ std::optional<ExportConfig> find_former_config(ExportConfig config,
   const Buffer location = store.get_metadata(kVerifiedLocationKey);
   const auto fields = decode<std::vector<std::string>>(location);
   if (!fields || location == encode_location(config)) return std::nullopt;
-  if (config.directory && fields->size() == 1) config.directory = fields->front();
+  if ((config.directory || config.s3) && fields->size() == 1) {
+    config.directory = fields->front();
+    config.s3.reset();
+  }
   if (config.s3 && fields->size() == 3) {
     config.s3->bucket = (*fields)[1];
     config.s3->prefix = (*fields)[2];
@@ -97,6 +115,7 @@ ArchiveMonitor::ArchiveMonitor(Context& context)
       has_exported_(has_exports(context)),
       has_earlier_exports_(has_exported_ && has_stored_location(context)) {
   context.is_location_confirmed = is_current_location(context, kVerifiedLocationKey);
+  context.has_recent_move = has_recent_move(context);
 }
 
 TimePoint ArchiveMonitor::get_next_deadline() const {
@@ -340,6 +359,10 @@ void ArchiveMonitor::wait_for_second_member() {
 }
 
 void ArchiveMonitor::check_location(const Expected<KeyLayout>& layout) {
+  if (has_location_changed(context_)) {
+    const auto move_seconds = static_cast<std::uint64_t>(context_.store.get_unix_seconds());
+    context_.store.put_metadata(kMoveTimeKey, encode(move_seconds), [](const Expected<>&) {});
+  }
   if (!is_current_location(context_, kVerifiedLocationKey)) {
     context_.store.put_metadata(kVerifiedLocationKey, encode_location(context_.config),
                                 [](const Expected<>&) {});

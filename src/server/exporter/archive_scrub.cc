@@ -160,8 +160,10 @@ void ArchiveScrub::scrub_record(const storage::UploadRecord& record, TimePoint n
   if (state.is_removed()) {
     if (state.kept_attempt >= state.removed_attempt || !context_.is_index_complete) return;
     charge_request(0, now);
+    // As with CheckDepth::kScrub: scrub_manifest() replaces the manifest that the check requires.
     return purge_version(context_, manifests_, record.key, state.seal,
-                         track_request<std::vector<std::string>>(record.key));
+                         track_request<std::vector<std::string>>(record.key),
+                         /*checks_location=*/false);
   }
   if (!context_.external_check) return;
   for (const storage::ExportRecord& object : state.exports) {

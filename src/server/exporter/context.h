@@ -75,6 +75,8 @@ struct Context {
       make_error(ErrorCause::kUnavailable, "the export target has not answered yet");
   // The cluster exports to this location, so an object that is missing there is lost.
   bool is_location_confirmed = false;
+  // This server has changed its target shortly before its start, so peers may use the former one.
+  bool has_recent_move = false;
   // Even if the target is not external, no object can be on an unmounted disk. See mount_token.h.
   bool has_mount_token = false;
   // Enough to read manifests. An archive that is full or read-only may have no owner.

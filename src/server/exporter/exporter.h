@@ -47,8 +47,8 @@ struct Environment {
   Target* former_target = nullptr;  // See find_former_config().
 };
 
-// `config` with the location that `store` has last exported to, if that is another directory, or
-// another bucket or prefix at the same endpoint.
+// `config` with the location that `store` has last exported to, if that is a directory, or another
+// bucket or prefix at the same endpoint. The credentials are not valid for any other endpoint.
 std::optional<ExportConfig> find_former_config(ExportConfig config,
                                                const storage::MetadataStore& store);
 

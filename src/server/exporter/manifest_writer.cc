@@ -92,7 +92,12 @@ void ManifestWriter::process(TimePoint now) {
                      const storage::ManifestReference reference{revision, last_sequence_, sha256};
                      callback(result.map([&](const StoredObject&) { return reference; }));
                    }
-                   if (result) save_last_key(layout, key);
+                   if (!result) return;
+                   if (!context_.is_single_server) {
+                     context_.store.put_metadata(kWrittenManifestKey, {key.begin(), key.end()},
+                                                 [](const Expected<>&) {});
+                   }
+                   save_last_key(layout, key);
                  });
 }
 

@@ -1,6 +1,7 @@
 #include "server/exporter/newest_manifest.h"
 
 #include "server/exporter/manifest.h"
+#include "server/exporter/manifest_writer.h"
 #include "server/exporter/object_write.h"
 #include "server/exporter/operation.h"
 
@@ -33,7 +34,7 @@ class NewestManifestSearch final : public Operation<NewestManifests> {
                                   for (const storage::UploadRecord& record : page.records)
                                     merge_state(record.state);
                                   if (page.next) return scan_records(page.next);
-                                  if (!context_.former_target) return finish(manifests_);
+                                  if (!context_.former_target) return finish_search();
                                   start_sequence_ = get_manifest_sequence(manifests_.recorded_key);
                                   list_earlier_range();
                                 }));
@@ -59,16 +60,26 @@ class NewestManifestSearch final : public Operation<NewestManifests> {
   // An error must not stop a move from a lost target.
   void list_former_target(const std::string& after) {
     const auto handle_page = [this](const Expected<KeyPage>& page) {
-      if (!page) return finish(manifests_);
+      if (!page) return finish_search();
       for (const std::string& key : page->keys) {
         if (get_manifest_sequence(key) != 0) manifests_.former_key = key;
       }
       if (page->is_truncated) return list_former_target(page->keys.back());
       if (manifests_.former_key.empty() && start_sequence_ > 0) return list_earlier_range();
-      finish(manifests_);
+      finish_search();
     };
     context_.former_target->list_objects(layout_.get_manifest_prefix(), after,
                                          bind_step(handle_page));
+  }
+
+  void finish_search() {
+    const Buffer value = context_.store.get_metadata(kWrittenManifestKey);
+    const std::string written_key(to_string_view(value));
+    if (manifests_.former_key.empty() && scope_ == RecordScope::kAll &&
+        written_key.starts_with(layout_.get_manifest_prefix())) {
+      manifests_.former_key = written_key;
+    }
+    finish(manifests_);
   }
 
   Context& context_;
@@ -87,7 +98,10 @@ class MissingManifestSearch final : public Operation<std::string> {
   void start() {
     if (manifests_.former_key.empty()) return check_recorded_key();
     check_key(manifests_.former_key, [this](bool exists) {
-      exists ? check_recorded_key() : finish(manifests_.former_key);
+      if (exists) return check_recorded_key();
+      find_loss_marker(context_, manifests_.former_key, bind_success_step([this](bool is_covered) {
+                         is_covered ? check_recorded_key() : finish(manifests_.former_key);
+                       }));
     });
   }
 
@@ -105,13 +119,9 @@ class MissingManifestSearch final : public Operation<std::string> {
   }
 
   void list_loss_markers() {
-    const KeyLayout layout = get_layout(context_);
-    context_.target->list_objects(
-        layout.get_loss_marker_prefix(),
-        make_loss_marker_key(layout, get_manifest_sequence(manifests_.recorded_key) - 1),
-        bind_success_step([this](const KeyPage& page) {
-          finish(page.keys.empty() ? manifests_.recorded_key : "");
-        }));
+    find_loss_marker(context_, manifests_.recorded_key, bind_success_step([this](bool is_covered) {
+                       finish(is_covered ? "" : manifests_.recorded_key);
+                     }));
   }
 
   template <typename Step>
@@ -133,6 +143,16 @@ void find_newest_manifests(Context& context, RecordScope scope,
 void find_missing_manifest(Context& context, NewestManifests manifests,
                            Callback<std::string> callback) {
   start_operation<MissingManifestSearch>(context, std::move(manifests), std::move(callback));
+}
+
+void find_loss_marker(Context& context, const std::string& manifest_key, Callback<bool> callback) {
+  const KeyLayout layout = get_layout(context);
+  context.target->list_objects(
+      layout.get_loss_marker_prefix(),
+      make_loss_marker_key(layout, get_manifest_sequence(manifest_key) - 1),
+      [callback = std::move(callback)](const Expected<KeyPage>& result) {
+        callback(result.map([](const KeyPage& page) { return !page.keys.empty(); }));
+      });
 }
 
 void write_loss_marker(Context& context, const NewestManifests& manifests, Callback<> callback) {

@@ -10,7 +10,8 @@ struct NewestManifests {
   std::string recorded_key;  // The highest one that a local record names.
   std::string object_key;    // With RecordScope::kWithObject, the object of that record.
   // The highest one in Context::former_target. During a rolling move, `recorded_key` may be higher,
-  // and may have been written to the new target.
+  // and may have been written to the new target. If the former target is unreadable, this is the
+  // last one that this server has written, so the member with the newest one still requires it.
   std::string former_key;
 };
 
@@ -19,10 +20,13 @@ enum class RecordScope : std::uint8_t { kAll, kWithObject };
 // Reads every local record.
 void find_newest_manifests(Context& context, RecordScope scope, Callback<NewestManifests> callback);
 
-// The key of one of `manifests` that the target lacks; empty if there is none. `recorded_key` is
-// not required if the target has `object_key`, or a marker that covers it.
+// The key of one of `manifests` that the target lacks; empty if there is none. A key is not
+// required if a marker covers it, nor is `recorded_key` if the target has `object_key`.
 void find_missing_manifest(Context& context, NewestManifests manifests,
                            Callback<std::string> callback);
+
+// True if the target has a marker that covers the manifest `manifest_key`.
+void find_loss_marker(Context& context, const std::string& manifest_key, Callback<bool> callback);
 
 // Writes a marker: the operator has accepted that the target lacks manifests up to those of
 // `manifests`. Later copies of the archive inherit it, and new disks find it.

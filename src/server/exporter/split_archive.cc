@@ -1,6 +1,7 @@
 #include "server/exporter/split_archive.h"
 
 #include "server/exporter/manifest.h"
+#include "server/exporter/newest_manifest.h"
 #include "server/exporter/operation.h"
 
 namespace haul::exporter {
@@ -21,7 +22,13 @@ class LocationCheck final : public Operation<> {
 
  private:
   void check_object() {
-    check_key(object_key_, [this](bool exists) { exists ? finish({}) : check_owner(); });
+    check_key(object_key_, [this](bool exists) { exists ? finish({}) : check_loss_marker(); });
+  }
+
+  void check_loss_marker() {
+    find_loss_marker(context_, manifest_key_, bind_success_step([this](bool is_covered) {
+                       is_covered ? finish({}) : check_owner();
+                     }));
   }
 
   // The claim after the start has found or written it.
@@ -31,8 +38,9 @@ class LocationCheck final : public Operation<> {
       finish(make_error(ErrorCause::kUnavailable,
                         "the export target lacks object {} and its manifest {}, so another member "
                         "may use another target; give all servers the same [export] table and the "
-                        "whole archive, or restart this server if the archive has lost both",
-                        object_key_, manifest_key_));
+                        "whole archive, or {} if the archive has lost both",
+                        object_key_, manifest_key_,
+                        context_.has_recent_move ? "wait for the scrub" : "restart this server"));
     });
   }
 
@@ -57,8 +65,9 @@ bool may_have_split_archive(const Context& context) {
 void check_export_location(Context& context, const storage::UploadState& state,
                            const std::string& object_key, Callback<> callback) {
   const std::optional<storage::ManifestReference>& manifest = state.manifest;
-  if (!may_have_split_archive(context) || !manifest ||
-      std::cmp_less(manifest->sequence / 1000, context.start_unix_seconds)) {
+  if (!may_have_split_archive(context) || !manifest || manifest->sequence == 0 ||
+      (!context.has_recent_move &&
+       std::cmp_less(manifest->sequence / 1000, context.start_unix_seconds))) {
     return callback({});
   }
   const KeyLayout layout{*context.coordinator.get_cluster_id()};

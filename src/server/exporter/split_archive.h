@@ -7,8 +7,9 @@
 namespace haul::exporter {
 
 // Fails with kUnavailable if the target lacks both `object_key` and the manifest of `state`, and a
-// peer may have written them elsewhere: that manifest is newer than this server's start, and the
-// target has not been emptied since. A restart, or the scrub's new manifest, ends that failure.
+// peer may have written them elsewhere: that manifest is newer than this server's start, or
+// Context::has_recent_move is set; the target has not been emptied; and no marker accepts the loss.
+// The scrub's new manifest ends that failure.
 void check_export_location(Context& context, const storage::UploadState& state,
                            const std::string& object_key, Callback<> callback);
 

@@ -13,11 +13,12 @@ namespace {
 class VersionPurge final : public Operation<std::vector<std::string>> {
  public:
   VersionPurge(Context& context, ManifestWriter& manifests, catalog::Version version,
-               ResultCallback callback)
+               bool checks_location, ResultCallback callback)
       : Operation(std::move(callback)),
         context_(context),
         manifests_(manifests),
-        committed_{std::move(version)} {}
+        committed_{std::move(version)},
+        checks_location_(checks_location) {}
 
   void start() {
     if (!context_.layout) {
@@ -25,7 +26,7 @@ class VersionPurge final : public Operation<std::vector<std::string>> {
           bind_step([this, error = context_.layout.error()] { finish(make_unexpected(error)); }));
     }
     layout_ = *context_.layout;
-    read_state(&VersionPurge::check_location);
+    read_state(checks_location_ ? &VersionPurge::check_location : &VersionPurge::inspect_archive);
   }
 
  private:
@@ -213,6 +214,7 @@ class VersionPurge final : public Operation<std::vector<std::string>> {
   ManifestWriter& manifests_;
   KeyLayout layout_;
   CommittedVersion committed_;
+  bool checks_location_;
   std::set<std::string> unlisted_prefixes_;
   ArchiveFindings findings_;
   DeletionPlan plan_;
@@ -227,10 +229,10 @@ class VersionPurge final : public Operation<std::vector<std::string>> {
 
 void purge_version(Context& context, ManifestWriter& manifests, upload::VersionKey key,
                    const std::optional<upload::Seal>& expected_seal,
-                   Callback<std::vector<std::string>> callback) {
+                   Callback<std::vector<std::string>> callback, bool checks_location) {
   start_operation<VersionPurge>(context, manifests,
                                 catalog::Version{std::move(key), {.seal = expected_seal}},
-                                std::move(callback));
+                                checks_location, std::move(callback));
 }
 
 }  // namespace haul::exporter
