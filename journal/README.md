@@ -128,7 +128,9 @@ those written during the work on 0.2.1 are in `tests/reproductions` of commits 9
 - [A TLS stream pauses for more than 2 s in about 1 schedule of 4,000 (partly fixed)](bugs/tls_stream_pauses.md)
 - [A `get` during a removal reports a lost object](bugs/removal_reads_as_lost_object.md)
 - [A backup from release 0.1 skipped that release's later manifests](bugs/old_backup_skips_old_manifests.md)
+- [A backup waited in `state_dir` behind an open file, and the status omitted it](bugs/waiting_backup_is_delayed_and_invisible.md)
 - [A backup without space in the spool was discarded or never uploaded](bugs/overflow_copy_discards_backup.md)
+- [A backward step of a truck's clock let a delayed report win](bugs/backward_truck_step_restores_old_report.md)
 - [A blocked disk made downloads hang](bugs/blocked_disk_hangs_downloads.md)
 - [A brief error closed the only descriptor of a deleted log](bugs/descriptor_shortage_loses_deleted_log.md)
 - [A brief partition during a handoff opened an upload below its commit](bugs/handoff_opens_upload_below_its_commit.md)
@@ -167,6 +169,7 @@ those written during the work on 0.2.1 are in `tests/reproductions` of commits 9
 - [A fast server clock hid the reports of that server's trucks](bugs/fast_server_clock_hides_its_trucks_reports.md)
 - [A fast server denies a request during an upgrade (open)](bugs/fast_server_denies_request_during_upgrade.md)
 - [A file behind a higher priority timed out if its client had a backup connection](bugs/file_behind_priority_times_out_with_backup_connection.md)
+- [A file in a directory named `.haul-removing` is saved under its parent (open)](bugs/quarantine_directory_changes_path.md)
 - [A file named `.haul-removing-NAME` was saved as `NAME`](bugs/reserved_prefix_changes_name.md)
 - [A file named `.haul-removing` was not uploaded, and stopped deletions](bugs/file_with_quarantine_name_blocks_removals.md)
 - [A file that release 0.1 had resumed could never be deleted](bugs/erase_keeps_file_resumed_under_old_release.md)
@@ -198,11 +201,12 @@ those written during the work on 0.2.1 are in `tests/reproductions` of commits 9
 - [A link whose subflow could not rejoin was unused for 4 s](bugs/silent_subflow_that_cannot_rejoin.md)
 - [A local renewal left an applied certificate order rejected](bugs/local_renewal_leaves_rejected_certificate.md)
 - [A log that lost its name lost its rule](bugs/overtaken_log_becomes_expendable.md)
-- [A log that regained its size within one poll was not uploaded](bugs/regrown_log_is_not_uploaded.md)
+- [A log that regained its size within one poll was not uploaded (open above 64 KiB)](bugs/regrown_log_is_not_uploaded.md)
 - [A log that resembled a copy waited 60 s for its first commit](bugs/log_that_resembles_copy_waits.md)
 - [A log that waited for a link blocked a later one](bugs/waiting_log_blocks_requested_log.md)
 - [A log that waited for a link blocked an incident](bugs/waiting_log_blocks_incident_log.md)
 - [A log that was moved out of the spool stayed partial after a restart (open)](bugs/restart_loses_moved_log.md)
+- [A log that was updated in place was uploaded again without bound](bugs/updated_log_is_uploaded_repeatedly.md)
 - [A log with a numbered name was taken for the copy of another](bugs/numbered_log_is_saved_under_other_name.md)
 - [A log without O_APPEND was not uploaded after copytruncate](bugs/truncation_without_append_stops_uploads.md)
 - [A log's copy kept the deadline of another rule](bugs/log_copy_takes_deadline_of_other_rule.md)
@@ -211,6 +215,7 @@ those written during the work on 0.2.1 are in `tests/reproductions` of commits 9
 - [A low priority took half of a link that a higher one had claimed](bugs/low_priority_takes_half_of_claimed_link.md)
 - [A majority of fast clocks hid later manifests from restored replicas (open)](bugs/fast_clocks_hide_manifest_from_restore.md)
 - [A manifest in cold storage kept an intact server unready](bugs/cold_manifest_blocks_upgrade.md)
+- [A member refused a target whose loss its peers had accepted](bugs/loss_marker_does_not_cover_former_target.md)
 - [A member that restarts while its peers use another target takes their objects for lost (open)](bugs/restart_during_move_reports_loss.md)
 - [A member with a mistyped prefix confirmed a removal that deleted nothing](bugs/remove_on_wrong_prefix_leaves_object.md)
 - [A member with a replaced disk accepted an outdated copy of the archive](bugs/empty_disk_accepts_outdated_copy.md)
@@ -219,6 +224,7 @@ those written during the work on 0.2.1 are in `tests/reproductions` of commits 9
 - [A merged map made a destroyed server a member again](bugs/merged_map_revives_destroyed_server.md)
 - [A mismatched copy was dropped before the whole object was checked](bugs/mismatched_copy_is_dropped_unchecked.md)
 - [A missing object of a moved archive was unavailable for good](bugs/missing_object_of_moved_archive_is_unavailable.md)
+- [A move to another service accepted an outdated copy of the archive](bugs/move_to_other_service_accepts_outdated_copy.md)
 - [A new host denied files while its archive was unmounted](bugs/unmounted_archive_is_not_rebuilt.md)
 - [A new single server adopted a cluster's archive](bugs/single_server_takes_cluster_id.md)
 - [A new state uploaded files before its configuration had arrived](bugs/new_state_uploads_before_configuration.md)
@@ -341,6 +347,7 @@ those written during the work on 0.2.1 are in `tests/reproductions` of commits 9
 - [A slow archive made `send` upload a saved file again (open)](bugs/slow_object_check_resends_saved_file.md)
 - [A slow clock hid a server's manifests from restored replicas](bugs/slow_clock_hides_manifest_from_restore.md)
 - [A slow disk made a rotated log expendable](bugs/slow_disk_makes_rotated_log_expendable.md)
+- [A slow peer reopens an expired request during an upgrade (open)](bugs/slow_peer_reopens_expired_request.md)
 - [A slow reader failed a stream](bugs/pipe_fails_with_slow_reader.md)
 - [A slow server that knew only one other clock backdated files](bugs/slow_clock_with_one_peer_backdates_file.md)
 - [A slow truck could not replace a damaged extent](bugs/slow_truck_cannot_repair_extent.md)
@@ -383,7 +390,7 @@ those written during the work on 0.2.1 are in `tests/reproductions` of commits 9
 - [After a restore, a refresh returned a stale listing](bugs/refresh_returns_stale_listing_after_restore.md)
 - [After a restore, a truck ignored configurations, and was shown as applied (open)](bugs/restored_server_cannot_configure_truck.md)
 - [After a restore, only a replica could configure a truck with a postdated configuration](bugs/non_replica_cannot_configure_truck.md)
-- [After a truck returned to a snapshot, old reports outranked new ones](bugs/snapshot_rewinds_report_sequence.md)
+- [After a truck returned to a snapshot, old reports outranked new ones (open)](bugs/snapshot_rewinds_report_sequence.md)
 - [After congestion, all trucks moved from one server to the next](bugs/congestion_redirects_all_trucks.md)
 - [After the upgrade, an earlier generation continued a log](bugs/upgrade_makes_older_log_latest.md)
 - [An agent accepted an expired server](bugs/agent_accepts_expired_server.md)
@@ -445,6 +452,7 @@ those written during the work on 0.2.1 are in `tests/reproductions` of commits 9
 - [Link claims included backup links that carried no data](bugs/link_claims_include_backup_links.md)
 - [Lists of trucks omitted what only silent servers knew](bugs/truck_list_omits_silent_servers.md)
 - [Local clusters and system tests could not bind their ports](bugs/tests_collide_on_ports.md)
+- [Logs with a priority starved the other logs](bugs/urgent_logs_starve_other_logs.md)
 - [Losing the first subflow within a round trip ended a plaintext stream](bugs/early_reset_ends_plaintext_stream.md)
 - [New content of a truncated log inherited its expired deadline](bugs/copytruncate_keeps_expired_deadline.md)
 - [No evicted version could be removed after the archive had moved to a plain directory](bugs/remove_fails_after_archive_move.md)
@@ -464,6 +472,7 @@ those written during the work on 0.2.1 are in `tests/reproductions` of commits 9
 - [One lost prefix was counted at each Open](bugs/lost_commit_is_counted_at_each_open.md)
 - [One postdated certificate blocked every renewal](bugs/postdated_certificate_blocks_fleet_renewal.md)
 - [One server with an outdated prefix suspended the cluster](bugs/one_wrong_prefix_suspends_cluster.md)
+- [One server's slow boot postponed erasure in the whole cluster](bugs/one_slow_boot_blocks_erasure.md)
 - [One server's slow clock made new files old enough to erase](bugs/slow_server_clock_erases_new_files.md)
 - [One truck's stalled events delayed the others' retries](bugs/stalled_truck_blocks_other_retries.md)
 - [One truck's stalled events took every slot](bugs/stalled_events_block_other_trucks.md)
@@ -474,11 +483,13 @@ those written during the work on 0.2.1 are in `tests/reproductions` of commits 9
 - [Reads between servers expired while their replies were arriving](bugs/slow_peer_link_stops_repair.md)
 - [Records of delivered events exhausted the reserve](bugs/webhook_backlog_exhausts_reserve.md)
 - [Removed servers outvoted the members' clocks](bugs/removed_servers_outvote_correct_clocks.md)
+- [Removed versions that the archive had lost delayed the scrub](bugs/lost_removals_delay_archive_scrub.md)
 - [Replaced servers blocked readiness](bugs/replaced_servers_block_readiness.md)
 - [Replacement servers that started with a wrong prefix hid the archive](bugs/wrong_prefix_hides_archive_from_cluster.md)
 - [Replacement servers that started without [export] hid the archive](bugs/cluster_without_export_hides_archive.md)
 - [Replacement servers with uploads, or without an answer from the archive, denied its files](bugs/upload_under_wrong_prefix_hides_archive.md)
 - [Replicas of an unsealed upload returned different bytes](bugs/forked_replicas_return_different_ranges.md)
+- [Rotating a log that is updated in place uploads a needless backup (open)](bugs/rotation_publishes_backup_of_updated_log.md)
 - [Servers that did not answer for 30 s kept a good configuration from a truck](bugs/outage_rolls_back_good_configuration.md)
 - [Servers that were appended to a static map formed a second cluster](bugs/enlarged_map_splits_cluster.md)
 - [Slow trucks collapse the throughput of saturated servers (open)](bugs/slow_trucks_collapse_throughput.md)
@@ -495,6 +506,7 @@ those written during the work on 0.2.1 are in `tests/reproductions` of commits 9
 - [The console could not play a large evicted clip](bugs/console_cannot_play_large_evicted_clip.md)
 - [The copy of a deleted log was not made, or lost its name, rule or order](bugs/copies_of_deleted_logs.md)
 - [The copy of a later log took the upload of an earlier one (open)](bugs/later_copy_takes_upload_of_earlier_log.md)
+- [The correction of a fast boot cancelled that of a later step (open)](bugs/fast_boot_cancels_step_correction.md)
 - [The correction of slow clocks made new files old](bugs/clock_step_ages_new_files.md)
 - [The damaged only copy of uncommitted bytes blocked a handoff (open)](bugs/damaged_uncommitted_copy_blocks_handoff.md)
 - [The deadline is 61 s, or 66 s, rather than 60 s (no defect)](bugs/deadline_exceeds_60_seconds.md)
@@ -504,6 +516,7 @@ those written during the work on 0.2.1 are in `tests/reproductions` of commits 9
 - [The join backoff paused a plaintext stream whose subflows delivered data](bugs/join_backoff_pauses_plaintext_stream.md)
 - [The largest progress_timeout expired at once](bugs/maximum_progress_timeout_fails_at_once.md)
 - [The library aborted at the descriptor limit](bugs/library_aborts_at_descriptor_limit.md)
+- [The listings of a truck that returned to a recent snapshot were discarded](bugs/recent_snapshot_discards_listings.md)
 - [The object check of a saved file delayed the later files of a send (open)](bugs/object_check_blocks_new_file.md)
 - [The quota omitted the padding of small commits](bugs/followed_logs_exceed_quota.md)
 - [The restored backup of a moved log lost the rule of its path](bugs/restored_backup_of_moved_log_loses_its_rule.md)
@@ -514,6 +527,7 @@ those written during the work on 0.2.1 are in `tests/reproductions` of commits 9
 - [The size of bytes on a replaced disk blocked a later replacement](bugs/stale_size_blocks_replacement.md)
 - [The store that replaced a deleted one was refused at the next start](bugs/second_restart_refuses_new_directory.md)
 - [The test of slow connections timed out, and then checked no reset](bugs/slow_connection_test_times_out.md)
+- [The truncation of a log with an updated header discarded its backup](bugs/waiting_log_discards_backup.md)
 - [The udp network ignored denied prefixes behind a NAT](bugs/udp_ignores_denied_prefix.md)
 - [The upgrade from 0.1 marked pending events as delivered](bugs/upgrade_drops_undelivered_events.md)
 - [The upgrade from 0.1 merged another cluster's tombstones](bugs/upgrade_imports_removal_of_other_cluster.md)
@@ -559,6 +573,7 @@ those written during the work on 0.2.1 are in `tests/reproductions` of commits 9
 - [`get` exited with a usage error if its version was sent again](bugs/get_of_resent_version_exits_with_usage_error.md)
 - [`list` showed a size that one disk had, and later less](bugs/listed_size_of_one_disk_falls.md)
 - [`rebuild_index` on a backup from release 0.1 dropped its undelivered events](bugs/rebuild_on_old_backup_drops_event.md)
+- [`sign` certifies a revoked key that 0.2.0 issued after a backup (open)](bugs/signing_restores_revoked_key_of_previous_release.md)
 - [agent --once never uploaded if only its control connection failed](bugs/once_never_uploads_without_control_connection.md)
 - [agent --once saved closed logs under their rotated names](bugs/once_renames_closed_logs.md)
 - [agent --once with new state ignores the fleet's configuration](bugs/once_ignores_fleet_configuration.md)
