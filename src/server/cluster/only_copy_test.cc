@@ -86,6 +86,73 @@ TEST(SequentialRemovalTest, LeavesTwoHoldersOfAnUnreadablePrefixInTheMap) {
   EXPECT_GE(std::ranges::count_if(std::array{0U, 1U, 2U}, is_refused), 2);
 }
 
+// The copies of the two remaining replicas are damaged, and the leaving one has read errors. The
+// parameter tells whether the file is complete.
+class DamagedRemainingCopiesTest : public ::testing::TestWithParam<bool> {
+ protected:
+  void SetUp() override {
+    ASSERT_EQ(cluster_.upload_prefix(0, file_, 300'000).committed_offset, 300'000U);
+    ASSERT_TRUE(!GetParam() || cluster_.upload_file(0, file_).is_completed);
+    cluster_.run_for(3s);
+    for (std::size_t index = 0; index < 3; ++index) {
+      cluster_.cut_power(index);
+      cluster_.start_server(index);
+    }
+    start_intact_holder_ = [this, intact = cluster_.get_disk(0).take_snapshot()] {
+      cluster_.cut_power(0);
+      cluster_.get_disk(0).restore_snapshot(*intact);
+      cluster_.start_server(0);
+    };
+    // All copies must fail at the same offset.
+    for (int count = 0; count < 3000; ++count) {
+      cluster_.get_disk(0).fail_sector("data-");
+      for (const std::size_t index : {1U, 2U}) cluster_.get_disk(index).flip_bit("data-");
+    }
+    cluster_.run_for(10s);
+    const ClusterMap map = add_server(cluster_.get_map(), cluster_.make_entry(3)).value();
+    cluster_.publish_map(drain_server(map, holder_name_, false).value());
+    ASSERT_TRUE(cluster_.run_handoff(120s));
+  }
+
+  Expected<ClusterMap> plan_holder_removal() {
+    return plan_removal(cluster_.get_map(), cluster_.collect_reports(), holder_name_, false);
+  }
+
+  TestCluster cluster_{{.server_count = 3, .spare_count = 1}};
+  const TestFile file_ = make_test_file("stream", 400'000);
+  const std::string holder_name_ = cluster_.make_entry(0).name;
+  std::function<void()> start_intact_holder_;
+};
+
+INSTANTIATE_TEST_SUITE_P(IsComplete, DamagedRemainingCopiesTest, ::testing::Bool());
+
+TEST_P(DamagedRemainingCopiesTest, RemovalIsRefusedUntilTheHolderHasSuppliedTheBytes) {
+  EXPECT_TRUE(has_error(plan_holder_removal(), ErrorCause::kUnavailable));
+  start_intact_holder_();
+  cluster_.run_for(80s);
+  EXPECT_TRUE(plan_holder_removal());
+  cluster_.cut_power(0);
+  EXPECT_EQ(cluster_.read_file(1, file_).value_or(Buffer{}).size(),
+            GetParam() ? 400'000U : 300'000U);
+}
+
+TEST_P(DamagedRemainingCopiesTest, SendingTheFileAgainPermitsTheRemovalOfTheHolder) {
+  cluster_.cut_power(0);
+  EXPECT_TRUE(has_error(plan_holder_removal(), ErrorCause::kUnavailable));
+  ASSERT_TRUE(cluster_.upload_file(1, file_).is_completed);
+  cluster_.run_for(40s);
+  EXPECT_TRUE(plan_holder_removal());
+  EXPECT_TRUE(is_content(cluster_.read_file(1, file_), file_));
+}
+
+TEST_P(DamagedRemainingCopiesTest, RemovingTheFilePermitsTheRemovalOfTheHolder) {
+  cluster_.cut_power(0);
+  EXPECT_TRUE(has_error(plan_holder_removal(), ErrorCause::kUnavailable));
+  ASSERT_TRUE(cluster_.remove_file(1, file_));
+  cluster_.run_for(2s);
+  EXPECT_TRUE(plan_holder_removal());
+}
+
 // Two replicas commit a tail. One is restored from a backup, and the other cannot read the tail.
 class LastCopyOfTailTest : public HandoffTest, public ::testing::WithParamInterface<bool> {
  protected:
@@ -233,6 +300,47 @@ TEST_P(LastCopyOfTailTest, RemovedPeerThatIgnoresFormerHoldersDelaysTheDrainOnly
   EXPECT_TRUE(cluster_.run_handoff(80s));
 }
 
+// The wait is an expected failure: journal/bugs/stopped_old_release_blocks_handoff.md.
+TEST_P(LastCopyOfTailTest, StatusNamesAStoppedDrainedPeerThatIgnoresFormerHolders) {
+  cluster_.set_clock_omission(4, true);
+  cluster_.publish_map(add_spare());
+  const std::string name = cluster_.make_entry(4).name;
+  cluster_.publish_map(drain_server(cluster_.get_map(), name, false).value());
+  ASSERT_TRUE(cluster_.run_handoff(120s));
+  cluster_.cut_power(4);
+  drain_holder();
+  EXPECT_NONFATAL_FAILURE(EXPECT_TRUE(cluster_.run_handoff(80s)), "run_handoff");
+  const Node& receiver = cluster_.get_node(6 - replicas_[0] - replicas_[1] - replicas_[2]);
+  const std::string failure = receiver.get_status().repair_failure;
+  EXPECT_NE(failure.find(name + ", of release 0.2.0"), std::string::npos) << failure;
+  cluster_.publish_map(erase_server(cluster_.get_map(), name).value());
+  EXPECT_TRUE(cluster_.run_handoff(80s));
+}
+
+TEST_P(LastCopyOfTailTest, LastReportOfAReplacedReplicaDoesNotBlockTheRemoval) {
+  drain_holder();
+  ASSERT_TRUE(cluster_.run_handoff(80s));
+  cluster_.publish_map(add_spare());
+  ASSERT_TRUE(cluster_.run_handoff(120s));
+  const std::size_t dead_index = cluster_.get_replicas("truck-0")[0];
+  const std::string name = cluster_.make_entry(dead_index).name;
+  const ServerReport last_report = cluster_.collect_reports().at(name);
+  const auto is_removal_permitted = [&] {
+    ServerReports reports = cluster_.collect_reports();
+    reports[name] = last_report;
+    return plan_removal(cluster_.get_map(), reports, holder_name_, false).has_value();
+  };
+  for (const std::size_t index : {replicas_[0], dead_index}) cluster_.cut_power(index);
+  start_intact_holder_();
+  cluster_.run_for(40s);
+  cluster_.publish_map(drain_server(cluster_.get_map(), name, false).value());
+  EXPECT_FALSE(is_removal_permitted());
+  ASSERT_TRUE(cluster_.run_handoff(120s));
+  EXPECT_TRUE(is_removal_permitted());
+  cluster_.publish_map(erase_server(cluster_.get_map(), name).value());
+  EXPECT_TRUE(is_removal_permitted());
+}
+
 TEST_P(LastCopyOfTailTest, RemovalIsRefusedUntilTheHolderHasSuppliedTheTail) {
   drain_holder();
   ASSERT_TRUE(cluster_.run_handoff(80s));
@@ -290,6 +398,36 @@ TEST_P(LastCopyOfTailTest, SizeFromAReplacedDiskDoesNotBlockALaterReplacement) {
   drain_dead_replica(2);
   EXPECT_TRUE(cluster_.run_handoff(120s));
   EXPECT_GE(read_size(), 1000U);
+}
+
+// An expected failure: journal/bugs/skipped_copy_blocks_later_replacement.md.
+TEST_P(LastCopyOfTailTest, SkippedCopyDoesNotBlockALaterReplacement) {
+  drain_holder();
+  ASSERT_TRUE(cluster_.run_handoff(80s));
+  cluster_.cut_power(replicas_[0]);
+  cluster_.publish_map(plan_holder_removal(/*is_lost=*/true).value());
+  cluster_.publish_map(add_spare());
+  ASSERT_TRUE(cluster_.run_handoff(120s));
+  cluster_.run_for(20s);
+  const std::size_t dead_index = cluster_.get_replicas("truck-0")[0];
+  const std::string name = cluster_.make_entry(dead_index).name;
+  cluster_.cut_power(dead_index);
+  cluster_.publish_map(drain_server(cluster_.get_map(), name, false).value());
+  EXPECT_NONFATAL_FAILURE(EXPECT_TRUE(cluster_.run_handoff(120s)), "run_handoff");
+  cluster_.publish_map(drain_server(cluster_.get_map(), name, true).value());
+  EXPECT_TRUE(cluster_.run_handoff(120s));
+}
+
+// An expected failure: journal/bugs/removal_of_emptied_holder_hides_prefix.md.
+TEST_P(LastCopyOfTailTest, PrefixStaysReadableAfterTheRemovalOfAHolderWithAnEmptyDisk) {
+  drain_holder();
+  ASSERT_TRUE(cluster_.run_handoff(80s));
+  cluster_.wipe_server(replicas_[0]);
+  cluster_.run_for(20s);
+  ASSERT_GE(read_size(), 1000U);
+  cluster_.cut_power(replicas_[0]);
+  cluster_.publish_map(plan_holder_removal(/*is_lost=*/true).value());
+  EXPECT_NONFATAL_FAILURE(EXPECT_GE(read_size(), 1000U), "read_size");
 }
 
 TEST_P(LastCopyOfTailTest, SizeFromAReplacedDiskIsDroppedAgainAfterARollingRestart) {

@@ -103,7 +103,16 @@ std::string RepairQueue::describe_failure() const {
   std::string first_failure;
   for (const auto& [key, repair] : repairs_) {
     if (repair.failure.empty()) continue;
-    if (blocks_handoff(key, repair)) return "the handoff waits: " + repair.failure;
+    if (blocks_handoff(key, repair)) {
+      std::string failure = "the handoff waits: " + repair.failure;
+      if (const std::optional<ServerId> peer = find_outdated_peer(context_)) {
+        failure += fmt::format(
+            "; it skips no only copy until {}, of release 0.2.0, is upgraded, "
+            "or removed and stopped",
+            context_.get_server_name(*peer));
+      }
+      return failure;
+    }
     if (first_failure.empty()) first_failure = repair.failure;
   }
   return first_failure;
@@ -213,7 +222,8 @@ void RepairQueue::handle_failure(Position repair, const Error& error) {
              blocks_handoff(repair->first, state)) {
     const bool is_persistent = (error.cause == ErrorCause::kDamaged && !is_forked) ||
                                state.read_error_count > kPersistentErrorRetryCount;
-    const SourceFault fault = is_missing ? SourceFault::kMissing : SourceFault::kUnavailable;
+    SourceFault fault = SourceFault::kUnavailable;
+    if (is_missing) fault = is_forked ? SourceFault::kFork : SourceFault::kMissing;
     check_handoff_need(repair, is_persistent ? SourceFault::kUnreadable : fault);
   } else {
     retry_repair(repair);

@@ -203,13 +203,17 @@ Expected<> require_no_needed_copy(const ClusterMap& map, const ServerReports& re
                                   std::string_view name) {
   std::set<ServerId> scanned_servers;
   for (const auto& [reporter, report] : reports) {
+    // A stopped server's last report outlives its handoff, whose receivers now report instead.
+    const ServerEntry* server = map.find_server(reporter);
+    if (server == nullptr || server->state == ServerState::kDrained) continue;
     if (!report.is_first_scan_running) scanned_servers.insert(compute_server_id(reporter));
     if (!report.needed_holders.contains(compute_server_id(name))) continue;
     return make_error(ErrorCause::kUnavailable,
                       "server {} stays in the map: {} lacks bytes that the handoff could not read "
-                      "from it. Make its disk readable, or send again or remove the unfinished "
-                      "uploads that `haul list` shows with `one copy`; --lost accepts their loss",
-                      name, reporter);
+                      "from it. Make its disk readable, or send again or remove the uploads that "
+                      "`haul list` shows with `one copy` or that `haul status` of {} names; "
+                      "--lost accepts their loss",
+                      name, reporter, reporter);
   }
   const Placement placement(map);
   for (const ReplicaSet& replicas : placement.get_partitions()) {
