@@ -61,7 +61,10 @@ for name in "${names[@]}"; do
   suite=$(sed -n 's/^Suite: //p' "$patch_path")
   case ${suite:=transport} in
     transport | stream) batch_size=1000 test_filter='-Random*' ;;
-    *) batch_size=100 test_filter='*ScheduleTest.*:OverloadTest.*:CatchUpTest.*' ;;
+    *)
+      batch_size=100
+      test_filter='*ScheduleTest.*:OverloadTest.*:CatchUpTest.*:HandoffTest.*:FenceTest.*'
+      ;;
   esac
   needs_seed=true
   if grep -q '^Needs no seed:' "$patch_path"; then needs_seed=false; fi
