@@ -160,6 +160,7 @@ those written during the work on 0.2.1 are in `tests/reproductions` of commits 9
 - [A drain filled its receiver and then waited](bugs/drain_fills_receiver_and_hangs.md)
 - [A drain made a damaged complete version absent](bugs/drain_makes_damaged_version_absent.md)
 - [A drain waited for an only copy that could not be read](bugs/unreadable_only_copy_blocks_handoff.md)
+- [A drained and stopped server of release 0.2.0 blocks a handoff (open)](bugs/stopped_old_release_blocks_handoff.md)
 - [A failed `send` changes a saved file's modification time](bugs/failed_send_changes_modification_time.md)
 - [A failed removal ran later and deleted a new upload](bugs/failed_remove_deletes_later_upload.md)
 - [A failing archive check stopped exports after a plain restart](bugs/archive_check_stops_exports.md)
@@ -344,6 +345,7 @@ those written during the work on 0.2.1 are in `tests/reproductions` of commits 9
 - [A server with a slow clock confirmed an expired request](bugs/slow_server_clock_drops_request.md)
 - [A short outage of the archive ended an idle stream's upload](bugs/archive_outage_ends_idle_stream_upload.md)
 - [A single server with damaged document files called its orders absent](bugs/damaged_documents_deny_orders.md)
+- [A skipped only copy blocks the later replacement of a dead replica (open)](bugs/skipped_copy_blocks_later_replacement.md)
 - [A slow archive made `send` upload a saved file again (open)](bugs/slow_object_check_resends_saved_file.md)
 - [A slow clock hid a server's manifests from restored replicas](bugs/slow_clock_hides_manifest_from_restore.md)
 - [A slow disk made a rotated log expendable](bugs/slow_disk_makes_rotated_log_expendable.md)
@@ -484,6 +486,7 @@ those written during the work on 0.2.1 are in `tests/reproductions` of commits 9
 - [Records of delivered events exhausted the reserve](bugs/webhook_backlog_exhausts_reserve.md)
 - [Removed servers outvoted the members' clocks](bugs/removed_servers_outvote_correct_clocks.md)
 - [Removed versions that the archive had lost delayed the scrub](bugs/lost_removals_delay_archive_scrub.md)
+- [Removing a former holder with an empty disk makes a prefix unreadable (open)](bugs/removal_of_emptied_holder_hides_prefix.md)
 - [Replaced servers blocked readiness](bugs/replaced_servers_block_readiness.md)
 - [Replacement servers that started with a wrong prefix hid the archive](bugs/wrong_prefix_hides_archive_from_cluster.md)
 - [Replacement servers that started without [export] hid the archive](bugs/cluster_without_export_hides_archive.md)
@@ -515,6 +518,7 @@ those written during the work on 0.2.1 are in `tests/reproductions` of commits 9
 - [The first range of a large object of an earlier release waits for all of it (open)](bugs/old_object_delays_first_range.md)
 - [The join backoff paused a plaintext stream whose subflows delivered data](bugs/join_backoff_pauses_plaintext_stream.md)
 - [The largest progress_timeout expired at once](bugs/maximum_progress_timeout_fails_at_once.md)
+- [The last report of a removed replica blocked a removal](bugs/removed_replica_report_blocks_removal.md)
 - [The library aborted at the descriptor limit](bugs/library_aborts_at_descriptor_limit.md)
 - [The listings of a truck that returned to a recent snapshot were discarded](bugs/recent_snapshot_discards_listings.md)
 - [The object check of a saved file delayed the later files of a send (open)](bugs/object_check_blocks_new_file.md)
@@ -558,6 +562,7 @@ those written during the work on 0.2.1 are in `tests/reproductions` of commits 9
 - [`agent --once` did not exit while a followed log grew](bugs/once_never_exits_with_growing_log.md)
 - [`ca_file` kept the system's certificates](bugs/ca_file_keeps_system_certificates.md)
 - [`cluster remove` accepted the holder of a skipped only copy](bugs/removal_accepts_holder_of_skipped_prefix.md)
+- [`cluster remove` accepted the last holder of bytes that two replicas had damaged](bugs/removal_accepts_holder_of_damaged_copies.md)
 - [`erase` of files from release 0.1 timed out](bugs/erasure_of_migrated_versions_times_out.md)
 - [`erase`, `remove` and `list` ignored a known loss](bugs/erase_succeeds_on_missing_directory.md)
 - [`fleet configure` accepted an empty list of servers](bugs/configuration_without_servers.md)
