@@ -145,11 +145,15 @@ TEST_F(ClientTest, ASinglePassSourceContinuesAfterAFence) {
   run_until(1s);
   ASSERT_FALSE(find_events(EventKind::kCommitted).empty());
   source->first_offset = 1000;
-  servers_[0].ingest->stop_attempts(/*is_only_fenced=*/true);
-  source->append_bytes(1);
+  constexpr unsigned kFenceCount = 10;
+  for (unsigned index = 0; index < kFenceCount; ++index) {
+    servers_[0].ingest->stop_attempts(/*is_only_fenced=*/true);
+    source->append_bytes(1);
+    run_until(get_time() + 1s);
+  }
   source->finish_content();
   expect_all_saved();
-  EXPECT_EQ(events_.back().open_count, 2U);
+  EXPECT_EQ(events_.back().open_count, kFenceCount + 1);
 }
 
 TEST_F(ClientTest, CancellationClosesTheWriterAndLetsTheNextUploadProceed) {

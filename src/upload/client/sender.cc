@@ -124,7 +124,7 @@ void Sender::handle_failure(TimePoint now, Upload& upload, const Failed& failed)
     // take them from a replica that has missed it.
     if (is_single_pass && upload.committed_offset > 0 && !failed.should_reopen)
       return queue_.fail_upload(upload, server, error);
-    return queue_.record_removal(upload, server, error);
+    return queue_.record_removal(upload, server, error, failed.should_reopen);
   }
   const bool must_wait = error.is_temporary() && is_single_pass;
   if (!failed.should_reopen && !must_wait) return queue_.fail_upload(upload, server, error);

@@ -147,9 +147,10 @@ void UploadQueue::record_check(TimePoint now, Upload& upload, std::uint64_t chec
   restart_deadline(now, upload);
 }
 
-void UploadQueue::record_removal(Upload& upload, const SocketAddress& server, const Error& error) {
+void UploadQueue::record_removal(Upload& upload, const SocketAddress& server, const Error& error,
+                                 bool is_only_fenced) {
   if (upload.source->get_description().supplies_ordinal) return fail_upload(upload, server, error);
-  if (++upload.removal_count > kMaxRemovalCount) {
+  if (!is_only_fenced && ++upload.removal_count > kMaxRemovalCount) {
     return fail_upload(
         upload, server,
         {ErrorCause::kUnavailable,

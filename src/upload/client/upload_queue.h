@@ -110,8 +110,10 @@ class UploadQueue {
   void clear_overtaking(const Upload& upload);
   // An outage delays every upload, so it must not fail the overtaken one before the others.
   void record_outage() { first_deadline_ = kNever; }
-  // Starts a new attempt if the client reserves the ordinals.
-  void record_removal(Upload& upload, const SocketAddress& server, const Error& error);
+  // Starts a new attempt if the client reserves the ordinals. A fence keeps the bytes, so any
+  // number of them is accepted.
+  void record_removal(Upload& upload, const SocketAddress& server, const Error& error,
+                      bool is_only_fenced);
   void complete_upload(TimePoint now, Upload& upload, const SocketAddress& server);
   void fail_upload(Upload& upload, const SocketAddress& server, Error error);
   void fail_pending_uploads(const Error& error);
