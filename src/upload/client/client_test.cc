@@ -153,7 +153,7 @@ TEST_F(ClientTest, ASinglePassSourceContinuesAfterAFence) {
   }
   source->finish_content();
   expect_all_saved();
-  EXPECT_EQ(events_.back().open_count, kFenceCount + 1);
+  EXPECT_EQ(find_events(EventKind::kOpened).size(), kFenceCount + 1);
 }
 
 TEST_F(ClientTest, CancellationClosesTheWriterAndLetsTheNextUploadProceed) {
