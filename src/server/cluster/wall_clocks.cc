@@ -29,6 +29,15 @@ std::vector<std::int64_t> list_clock_times(const Context& context, bool subtract
   return times;
 }
 
+// Those whose frames have no wall clock, as in 0.2.0.
+std::ptrdiff_t count_voters_without_clock(const Context& context) {
+  return std::ranges::count_if(context.links.list_peers(), [&](ServerId peer) {
+    const PeerLink& link = *context.links.find_link(peer);
+    return is_voter(context, peer) && link.get_condition_time() != TimePoint() &&
+           !link.estimate_unix_seconds(context.now);
+  });
+}
+
 std::int64_t select_upper_median(const std::vector<std::int64_t>& times) {
   return times[times.size() / 2];
 }
@@ -59,7 +68,8 @@ bool has_clock_majority(const Context& context) {
   if (!context.placement) return false;
   const std::vector<std::int64_t> times = list_clock_times(context, /*subtracts_leads=*/true);
   const std::int64_t max_seconds = estimate_save_unix_seconds(context) + kMaxClockLagSeconds;
-  return 2 * (std::ranges::upper_bound(times, max_seconds) - times.begin()) >
+  const std::ptrdiff_t clock_count = std::ranges::upper_bound(times, max_seconds) - times.begin();
+  return 2 * (clock_count + count_voters_without_clock(context)) >
          std::ranges::count_if(context.placement->get_map().servers, &ServerEntry::is_voter);
 }
 

@@ -11,7 +11,8 @@ std::int64_t estimate_clock_lead_seconds(const Context& context);
 // The date of a completion or an append. An early one would make a new version old enough to erase,
 // so the later clock applies if no majority decides.
 std::int64_t estimate_save_unix_seconds(const Context& context);
-// True if so many clocks are known that the other voters cannot advance that date.
+// True if so many clocks are known that the other voters cannot advance that date. A peer that
+// answers without a clock cannot advance it either.
 bool has_clock_majority(const Context& context);
 
 }  // namespace haul::cluster

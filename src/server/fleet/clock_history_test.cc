@@ -133,6 +133,22 @@ TEST_F(ClockHistoryTest, CorrectsAStepThatRepeatsTheErrorOfAFastBoot) {
   EXPECT_NONFATAL_FAILURE(EXPECT_EQ(get_correction(date), 25h), "get_correction");
 }
 
+TEST_F(ClockHistoryTest, CorrectsAStepThatIsCloseToTheErrorOfAFastBoot) {
+  const Duration date = run_with_offset(0h);
+  reboot_host("second");
+  for (const Duration offset : {25h + 40s, 0s, 25h + 0s}) run_with_offset(offset);
+  EXPECT_EQ(get_correction(date), 25h);
+}
+
+TEST_F(ClockHistoryTest, AddsTheStepOfABootThatStartsBeforeAnEarlierStepsDate) {
+  const Duration date = run_with_offset(0h);
+  run_with_offset(48h);
+  reboot_host("second");
+  for (int hour = 0; hour < 30; ++hour) run_with_offset(24h);
+  run_with_offset(72h);
+  EXPECT_GE(get_correction(date), 72h);
+}
+
 TEST_F(ClockHistoryTest, CountsOnceAStepThatSeveralServersRecord) {
   const Duration date = run_with_offset(0h);
   ClockHistory peer_history("server-2", "first", uptime_);
