@@ -169,6 +169,7 @@ those written during the work on 0.2.1 are in `tests/reproductions` of commits 9
 - [A fast server clock hid a truck's later reports](bugs/fast_server_clock_freezes_status.md)
 - [A fast server clock hid the reports of that server's trucks](bugs/fast_server_clock_hides_its_trucks_reports.md)
 - [A fast server denies a request during an upgrade (open)](bugs/fast_server_denies_request_during_upgrade.md)
+- [A fenced stream can bring removed bytes back (open)](bugs/fence_lets_removed_stream_return.md)
 - [A file behind a higher priority timed out if its client had a backup connection](bugs/file_behind_priority_times_out_with_backup_connection.md)
 - [A file in a directory named `.haul-removing` is saved under its parent (open)](bugs/quarantine_directory_changes_path.md)
 - [A file named `.haul-removing-NAME` was saved as `NAME`](bugs/reserved_prefix_changes_name.md)
@@ -262,6 +263,7 @@ those written during the work on 0.2.1 are in `tests/reproductions` of commits 9
 - [A rebuild from the archive forgets the steps of the clock (open)](bugs/rebuild_forgets_clock_steps.md)
 - [A rebuild loses a file that was sent again to old hosts](bugs/rebuild_loses_file_sent_again_to_old_hosts.md)
 - [A rebuild skipped a damaged manifest](bugs/damaged_manifest_gives_false_absent.md)
+- [A recorded former holder blocks a quorum with a replica of 0.2.0 (open)](bugs/former_holder_blocks_mixed_quorum.md)
 - [A recovered server shed connections in the fleet benchmark (open)](bugs/unexplained_fleet_measurements.md)
 - [A refused log blocked all later logs of its name](bugs/refused_log_blocks_later_logs.md)
 - [A reload discarded the unsent bytes of a deleted log](bugs/reload_loses_rotated_log.md)
@@ -334,6 +336,7 @@ those written during the work on 0.2.1 are in `tests/reproductions` of commits 9
 - [A server can be declared lost wrongly (open)](bugs/lost_declaration_can_be_wrong.md)
 - [A server counted one lost object several times](bugs/lost_object_is_counted_twice.md)
 - [A server kept the wall clock of its start](bugs/corrected_clock_erases_new_files.md)
+- [A server of release 0.2.0 disabled the check before a removal](bugs/old_release_disables_removal_check.md)
 - [A server on a backup denied saved files](bugs/restored_server_denies_saved_files.md)
 - [A server on a backup reused ordinals while the archive was down](bugs/restored_server_loses_new_upload.md)
 - [A server that blocked on its configuration or credentials ignored SIGTERM](bugs/blocked_configuration_read_ignores_sigterm.md)
@@ -365,6 +368,7 @@ those written during the work on 0.2.1 are in `tests/reproductions` of commits 9
 - [A stolen truck key could exhaust its truck's version order](bugs/stolen_key_exhausts_version_order.md)
 - [A stream paused in one direction while its receipts waited in the other](bugs/pause_while_receipts_are_late.md)
 - [A stream that reopened during a read-back failed](bugs/reopened_stream_misses_read_back_progress.md)
+- [A stream that was fenced and then removed failed only after 61 s](bugs/erasure_after_fence_stalls_stream.md)
 - [A stream's listener took one share for each link that strips options](bugs/listener_connections_are_not_coupled.md)
 - [A superseded certificate order stayed `rejected`](bugs/shorter_renewal_leaves_rejected_certificate.md)
 - [A superseded record closed the only descriptor of a deleted log](bugs/stale_state_loses_deleted_log.md)
@@ -495,6 +499,7 @@ those written during the work on 0.2.1 are in `tests/reproductions` of commits 9
 - [Rotating a log that is updated in place uploads a needless backup (open)](bugs/rotation_publishes_backup_of_updated_log.md)
 - [Servers that did not answer for 30 s kept a good configuration from a truck](bugs/outage_rolls_back_good_configuration.md)
 - [Servers that were appended to a static map formed a second cluster](bugs/enlarged_map_splits_cluster.md)
+- [Six failed erasures ended a stream](bugs/repeated_fences_end_stream_upload.md)
 - [Slow trucks collapse the throughput of saturated servers (open)](bugs/slow_trucks_collapse_throughput.md)
 - [Stalled replicas made a saved file reopen at offset 0](bugs/stalled_replicas_reopen_saved_file_at_start.md)
 - [System tests read the log before it was written](bugs/tests_race_with_asynchronous_log.md)
@@ -529,6 +534,7 @@ those written during the work on 0.2.1 are in `tests/reproductions` of commits 9
 - [The scrub only logged an object that it could not read](bugs/unreadable_object_raises_no_alert.md)
 - [The share of a cell misses its limits on real packets and in six simulated cells (open)](bugs/cell_shares_miss_their_limits.md)
 - [The size of bytes on a replaced disk blocked a later replacement](bugs/stale_size_blocks_replacement.md)
+- [The status gives only the id of a removed server of 0.2.0 (open)](bugs/status_omits_name_of_removed_old_server.md)
 - [The store that replaced a deleted one was refused at the next start](bugs/second_restart_refuses_new_directory.md)
 - [The test of slow connections timed out, and then checked no reset](bugs/slow_connection_test_times_out.md)
 - [The truncation of a log with an updated header discarded its backup](bugs/waiting_log_discards_backup.md)

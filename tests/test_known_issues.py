@@ -20,6 +20,7 @@ SCRIPT_NAMES = sorted(f"{path.parent.name}/{path.stem}" for path in DIRECTORY.gl
 # These depend on a race, the kernel or the machine's speed, so they may pass.
 INTERMITTENT_NAMES = ("clients/linux_receiver_reads_wrong_bytes_after_merge",
                       "core/damaged_uncommitted_tail_blocks_partial_get",
+                      "core/fence_lets_removed_stream_return",
                       "overload/slow_trucks_collapse_throughput")
 
 

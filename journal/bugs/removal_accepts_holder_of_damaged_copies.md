@@ -11,6 +11,6 @@ removal was accepted, although only the removed disk could still supply the byte
 replicas have the bytes or the file is removed. A fork is skipped as before, since its copies are readable.
 
 **Cost.** One commit for each such version. The departing servers are not asked, so a dead one, or one without a copy, needs `--lost` too. While a server of
-release 0.2.0 is known, which cannot store the field, nothing is recorded and the removal is accepted as before.
+release 0.2.0 is known, which cannot store the field, [the handoff waits](old_release_disables_removal_check.md).
 
 **Test.** The three tests of `DamagedRemainingCopiesTest`, for a prefix and for a complete file, were seen to fail without the fix.

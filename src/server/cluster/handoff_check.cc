@@ -49,7 +49,8 @@ void skip_replicated_bytes(Context& context, const VersionKey& key, const CopySt
   for (const ServerId server : context.placement->get_replicas(key.truck).departing) {
     holders.push_back({server, size});
   }
-  if (holders.empty() || find_outdated_peer(context)) return handle_exemption();
+  if (holders.empty()) return handle_exemption();
+  if (find_outdated_peer(context)) return;
   std::ranges::sort(holders, {}, &storage::FormerHolder::server_id);
   commit_former_holders(context, key, own_copy, std::move(holders), handle_exemption);
 }

@@ -107,7 +107,7 @@ std::string RepairQueue::describe_failure() const {
       std::string failure = "the handoff waits: " + repair.failure;
       if (const std::optional<ServerId> peer = find_outdated_peer(context_)) {
         failure += fmt::format(
-            "; it skips no only copy until {}, of release 0.2.0, is upgraded, "
+            "; it skips no unreadable bytes until {}, of release 0.2.0, is upgraded, "
             "or removed and stopped",
             context_.get_server_name(*peer));
       }

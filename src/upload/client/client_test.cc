@@ -15,6 +15,19 @@ using testing::Le;
 
 class ClientTest : public UploadFixture {
  protected:
+  // The source then discards that prefix.
+  std::shared_ptr<GrowingSource> commit_single_pass_prefix(std::size_t server_count) {
+    start_two_paths(server_count);
+    auto source = std::make_shared<GrowingSource>("stream");
+    source->description.supplies_ordinal = false;
+    source->description.is_single_pass = true;
+    source->append_bytes(1000);
+    enqueue_source(source);
+    run_until(1s);
+    EXPECT_FALSE(find_events(EventKind::kCommitted).empty());
+    source->first_offset = 1000;
+    return source;
+  }
   void start_two_paths(std::size_t server_count = 1) {
     start_hosts({make_path(4, 50ms), make_path(2, 70ms)}, server_count);
   }
@@ -117,15 +130,7 @@ TEST_F(ClientTest, RestartsAtZeroAfterARemovalButNotForever) {
 }
 
 TEST_F(ClientTest, ARemovalAfterACommitEndsASinglePassSource) {
-  start_two_paths();
-  const auto source = std::make_shared<GrowingSource>("stream");
-  source->description.supplies_ordinal = false;
-  source->description.is_single_pass = true;
-  source->append_bytes(1000);
-  enqueue_source(source);
-  run_until(1s);
-  ASSERT_FALSE(find_events(EventKind::kCommitted).empty());
-  source->first_offset = 1000;
+  const auto source = commit_single_pass_prefix(1);
   servers_[0].ingest->remove_versions();
   source->append_bytes(1);
   run_until(3s);
@@ -136,15 +141,7 @@ TEST_F(ClientTest, ARemovalAfterACommitEndsASinglePassSource) {
 }
 
 TEST_F(ClientTest, ASinglePassSourceContinuesAfterAFence) {
-  start_two_paths();
-  const auto source = std::make_shared<GrowingSource>("stream");
-  source->description.supplies_ordinal = false;
-  source->description.is_single_pass = true;
-  source->append_bytes(1000);
-  enqueue_source(source);
-  run_until(1s);
-  ASSERT_FALSE(find_events(EventKind::kCommitted).empty());
-  source->first_offset = 1000;
+  const auto source = commit_single_pass_prefix(1);
   constexpr unsigned kFenceCount = 10;
   for (unsigned index = 0; index < kFenceCount; ++index) {
     servers_[0].ingest->stop_attempts(/*is_only_fenced=*/true);
@@ -154,6 +151,18 @@ TEST_F(ClientTest, ASinglePassSourceContinuesAfterAFence) {
   source->finish_content();
   expect_all_saved();
   EXPECT_EQ(find_events(EventKind::kOpened).size(), kFenceCount + 1);
+}
+
+TEST_F(ClientTest, ATombstoneThatFollowsAFenceEndsASinglePassSource) {
+  const auto source = commit_single_pass_prefix(2);
+  servers_[0].ingest->stop_attempts(/*is_only_fenced=*/true);
+  servers_[0].ingest->remove_versions();
+  servers_[1].ingest->contents = servers_[0].ingest->contents;
+  source->append_bytes(1);
+  run_until(3s);
+  const std::vector<TimedEvent> failures = find_events(EventKind::kFailed);
+  ASSERT_EQ(failures.size(), 1U);
+  EXPECT_EQ(failures[0].error.cause, ErrorCause::kRemoved);
 }
 
 TEST_F(ClientTest, CancellationClosesTheWriterAndLetsTheNextUploadProceed) {

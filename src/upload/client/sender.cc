@@ -77,6 +77,13 @@ void Sender::handle_reply(TimePoint now, const UploadReply& reply) {
   } else if (const auto* opened = std::get_if<Opened>(&reply)) {
     // Only a server that has the discarded bytes can continue, so the client waits for one.
     const std::uint64_t first_offset = upload->source->get_first_offset();
+    if (opened->resume_offset < first_offset && opened->generation > upload->generation) {
+      close_handle(handle);
+      return queue_.fail_upload(
+          *upload, pool_.get_server(),
+          {ErrorCause::kRemoved,
+           fmt::format("the upload was removed, with its bytes before offset={}", first_offset)});
+    }
     if (opened->resume_offset < first_offset &&
         (pool_.get_server_count() > 1 || opened->may_restore_prefix)) {
       close_handle(handle);

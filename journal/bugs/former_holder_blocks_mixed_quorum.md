@@ -1,0 +1,12 @@
+# A recorded former holder blocks a quorum with a replica of 0.2.0 (open)
+
+**Found by** an independent test of [the check before a removal](removal_accepts_holder_of_damaged_copies.md), which extended it to complete files.
+
+**How it shows.** A handoff has skipped damaged bytes, which were repaired since. Later a replica of that file runs 0.2.0 again, and another is down.
+`get` of the file and `list` of its truck exit with 75 through the third.
+
+**Cause.** Former holders never expire, and a query needs two replicas that store them. Release 0.2.0 drops the field.
+
+**Why it stays open.** No fix was tried. Ignoring the field in the write-back would let a later query forget bytes that only the holder has, and the check that records it prevents a loss.
+
+**Test.** `tests/known_issues/core/former_holder_blocks_mixed_quorum.py`.
