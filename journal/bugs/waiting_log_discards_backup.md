@@ -8,6 +8,7 @@
 **Cause:** The log regained its size and its header before the next poll, and kept its record. Only a shorter log published its backup.
 
 **Fix:** A log at its name also publishes its backup if the second half of that, or its last 64 KiB, has become zeros in the log.
+That [published needless backups](zeros_publish_needless_backup.md), and now has further conditions.
 
 **Rejected:** Publishing on any difference would upload a database again every few seconds.
 

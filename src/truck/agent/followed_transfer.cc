@@ -76,6 +76,7 @@ std::optional<OpenLog> FollowedTransfer::make_open_log() const {
   std::optional<OpenLog> log = Transfer::make_open_log();
   if (log && !has_record()) log->name = first_path_;
   if (log) log->link_paths = link_paths_;
+  if (log) log->is_waiting = rewrite_.has_value();
   return log;
 }
 
@@ -537,8 +538,16 @@ bool FollowedTransfer::is_zeroed(std::uint64_t probe_offset) const {
 void FollowedTransfer::leave_record_to_copy(std::uint64_t number) {
   FileRecord& record = context_.store.edit_record(number);
   record.is_truncated = true;
-  if (is_truncated({number, record.stat.size, get_probe_offset(record)}))
+  const Buffer& head = monitor_.get_inspection().head;
+  const std::size_t header_size = std::min(record.head.size(), head.size()) / 2;
+  if (is_truncated({number, record.stat.size, get_probe_offset(record)})) {
     observer_.handle_truncation(number, file_.stat, intact_time_);
+  } else if (!rewrite_ && has_different_byte(Bytes(record.head).subspan(header_size),
+                                             Bytes(head).subspan(header_size))) {
+    // No poll saw the change, so the log may have shrunk and regrown.
+    context_.requests.record_unobserved_rewrite(number,
+                                                {file_.stat.inode, file_.stat.birth_time_ns});
+  }
   observer_.request_scan();
 }
 

@@ -86,6 +86,19 @@ bool is_match(const RequestRecord& record, const SpoolFileView& file, const Cloc
           (file.name != file.path && matches_request(pattern, file.name)));
 }
 
+SelectedLog* find_log(RequestRecord& record, std::uint64_t number, const FileIdentity& file) {
+  const auto log = std::ranges::find(record.logs, number, &SelectedLog::number);
+  return log == record.logs.end() || log->first_file != file ? nullptr : &*log;
+}
+
+void mark_truncated(RequestRecord& record, SelectedLog& log, bool is_after_list) {
+  log.is_truncated = true;
+  // Otherwise the later log may have existed at the arrival.
+  if ((is_after_list || log.is_target_fixed) &&
+      std::ranges::count(record.truncated_files, log.first_file) == 0)
+    record.truncated_files.push_back(log.first_file);
+}
+
 // Returns true if the request need not wait for the log.
 bool update_log(RequestRecord& record, std::uint64_t number, const SpoolFileView& file) {
   auto log = std::ranges::lower_bound(record.logs, number, {}, &SelectedLog::number);
@@ -190,13 +203,16 @@ bool RequestTable::record_saved_file(const SpoolFileView& file, const Clocks& cl
 void RequestTable::record_truncation(std::uint64_t log_number, const FileIdentity& file,
                                      bool is_after_list) {
   for (RequestRecord& record : state_.records) {
-    const auto log = std::ranges::find(record.logs, log_number, &SelectedLog::number);
-    if (log == record.logs.end() || log->first_file != file) continue;
-    log->is_truncated = true;
-    // Otherwise the later log may have existed at the arrival.
-    if ((is_after_list || log->is_target_fixed) &&
-        std::ranges::count(record.truncated_files, file) == 0)
-      record.truncated_files.push_back(file);
+    if (SelectedLog* log = find_log(record, log_number, file))
+      mark_truncated(record, *log, is_after_list);
+  }
+}
+
+void RequestTable::record_unobserved_rewrite(std::uint64_t log_number, const FileIdentity& file) {
+  for (RequestRecord& record : state_.records) {
+    SelectedLog* log = find_log(record, log_number, file);
+    if (log != nullptr && log->is_target_fixed)
+      mark_truncated(record, *log, /*is_after_list=*/false);
   }
 }
 

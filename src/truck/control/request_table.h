@@ -88,6 +88,9 @@ class RequestTable {
   // `file` has lost the bytes of the log `log_number`, and holds a later log. If `is_after_list`,
   // it still had them after the last set_requests().
   void record_truncation(std::uint64_t log_number, const FileIdentity& file, bool is_after_list);
+  // As record_truncation(), for a change at an unknown time. It affects only the requests that have
+  // read the log's size, since it may precede any other.
+  void record_unobserved_rewrite(std::uint64_t log_number, const FileIdentity& file);
   // Counts the waiting files. If `is_complete`, `walker` visits every file that existed when the
   // last request arrived, and a request without a waiting file ends. Returns true if one has ended.
   // If it could match below one of `unread_directories`, it then has one more unsaved file.

@@ -476,6 +476,30 @@ TEST_F(RequestedLogTest, LogThatIsTruncatedWithoutACopyCountsAsUnsaved) {
   EXPECT_EQ(report_.requests.at(0).saved_file_count + 1, report_.requests.at(0).matched_file_count);
 }
 
+TEST_F(RequestedLogTest, LogThatRegrowsWhileTheAgentIsStoppedCountsAsUnsaved) {
+  start_log(LinkPolicy::kUnmeteredOnly);
+  send_requests({{1, "engine.log"}});
+  run_until_committed(2'000'000);
+  stop_agent();
+  spool_.write_file("engine.log", generate_content(7'000'000, 2));
+  start_agent();
+  ASSERT_TRUE(wait_until_done(5min));
+  EXPECT_EQ(report_.requests.at(0).matched_file_count, 1U);
+  EXPECT_EQ(report_.requests.at(0).saved_file_count, 0U);
+}
+
+TEST_F(RequestedLogTest, LogWhoseHeaderChangesWhileTheAgentIsStoppedCountsAsSaved) {
+  start_log(LinkPolicy::kUnmeteredOnly);
+  send_requests({{1, "engine.log"}});
+  run_until_committed(2'000'000);
+  stop_agent();
+  spool_.overwrite_start("engine.log", "header");
+  start_agent();
+  ASSERT_TRUE(wait_until_done(5min));
+  EXPECT_EQ(report_.requests.at(0).matched_file_count, 1U);
+  EXPECT_EQ(report_.requests.at(0).saved_file_count, 1U);
+}
+
 TEST_F(RequestedLogTest, RequestIgnoresACommitFromBeforeARestore) {
   start_log(LinkPolicy::kUnmeteredOnly);
   send_requests({{1, "engine.log"}});

@@ -27,25 +27,42 @@ constexpr std::uint64_t kMaxBytesPerUpdate = 16 * kMebibyte;
 constexpr unsigned kMaxFailureCount = 10;
 constexpr std::size_t kMaxTruncatedNameCount = 1024;
 
-// Whether `log` has the last bytes of `copy`, which holds its bytes between the two offsets.
+// Whether `log` has the last bytes of `copy`, which holds its bytes between the two offsets. Those
+// below `min_offset` are not compared.
 bool has_copied_bytes(SpoolFile& log, const FileDescriptor& copy, std::uint64_t start_offset,
-                      std::uint64_t end_offset) {
-  const std::size_t size = std::min(end_offset - start_offset, kComparedSize);
+                      std::uint64_t end_offset, std::uint64_t min_offset = 0) {
+  const std::size_t size = std::min(end_offset - std::max(start_offset, min_offset), kComparedSize);
   Buffer expected(size);
   Buffer actual(size);
   return upload::read_at(copy, end_offset - start_offset - size, expected, "") == size &&
          log.read(end_offset - size, actual) == size && actual == expected;
 }
 
+// Whether `file` has the last bytes of `copy`, apart from a header, and these are not all zeros.
+bool has_distinctive_bytes(SpoolFile& file, const FileDescriptor& copy, std::uint64_t start_offset,
+                           std::uint64_t end_offset) {
+  Buffer bytes(std::min(end_offset - std::max(start_offset, end_offset / 2), kComparedSize));
+  return has_copied_bytes(file, copy, start_offset, end_offset, end_offset / 2) &&
+         file.read(end_offset - bytes.size(), bytes) == bytes.size() && find_nonzero_end(bytes) > 0;
+}
+
+// Whether a truncation can have left the zeros of `log` in [start_offset, end_offset). A short
+// range may lie within one block, and FAT has no holes.
+bool may_be_hole(const SpoolFile& log, std::uint64_t start_offset, std::uint64_t end_offset) {
+  return end_offset - start_offset < kComparedSize || !log.get_traits().has_persistent_inode ||
+         std::cmp_less(::lseek(log.get_descriptor(), static_cast<off_t>(start_offset), SEEK_HOLE),
+                       end_offset);
+}
+
 // Whether `log` has only zeros for the last bytes in [min_offset, end_offset), unlike `copy`, which
-// holds its bytes from `start_offset` on.
+// holds its bytes from `start_offset` on. Zeros that a writer has evidently written do not count.
 bool is_zeroed(SpoolFile& log, const FileDescriptor& copy, std::uint64_t start_offset,
                std::uint64_t min_offset, std::uint64_t end_offset) {
   Buffer bytes(std::min(end_offset - min_offset, kComparedSize));
   const std::uint64_t offset = end_offset - bytes.size();
   return log.read(offset, bytes) == bytes.size() && find_nonzero_end(bytes) == 0 &&
          upload::read_at(copy, offset - start_offset, bytes, "") == bytes.size() &&
-         find_nonzero_end(bytes) > 0;
+         find_nonzero_end(bytes) > 0 && may_be_hole(log, min_offset, end_offset);
 }
 
 // A truncation leaves such a hole if the writer lacks O_APPEND.
@@ -100,8 +117,9 @@ void UnsentBackups::update_backups(TimePoint now, LogSnapshot snapshot,
   for (const bool is_rotated : {false, true}) {
     for (const OpenLog& log : is_rotated ? snapshot.rotated_logs : snapshot.logs) {
       Backup& backup = backups_[log.record_number.value()];
-      if (has_lost_bytes(log, backup, /*compares_bytes=*/is_rotated))
-        retire_backup(log.name, /*is_truncated=*/true, backup, min_free_bytes);
+      if (!has_lost_bytes(log, backup, /*compares_bytes=*/is_rotated)) continue;
+      if (has_queued_copy(log, backup)) remove_backup(backup);
+      retire_backup(log.name, /*is_truncated=*/true, backup, min_free_bytes);
     }
   }
   for (const auto& [number, offset] : snapshot.committed_offsets)
@@ -137,7 +155,7 @@ void UnsentBackups::load_backups() {
     const std::uint64_t size = entry->file_size(size_error);
     if (!size_error && absl::SimpleAtoi(fields.first, &number) &&
         absl::SimpleAtoi(fields.second, &offset))
-      backups_[number] = {entry->path(), offset, offset + size, offset};
+      backups_[number] = {entry->path(), offset, offset + size, offset, /*may_keep_record=*/true};
   }
 }
 
@@ -160,6 +178,7 @@ void UnsentBackups::update_backup(TimePoint now, const OpenLog& log, std::uint64
     backup.due_offset = log.stat.size;
     backup.due_time = now + kCommitTimeout;
   }
+  backup.may_keep_record = log.is_waiting || (backup.may_keep_record && !backup.path.empty());
   if (backup.path.empty() && now < backup.due_time) return;
   if (backup.path.empty())
     backup.committed_offset = std::max(backup.committed_offset, read_leading_hole_size(*log.file));
@@ -190,9 +209,10 @@ Expected<> UnsentBackups::extend_backup(SpoolFile& log, Backup& backup, std::uin
   ::lseek(copy.get(), static_cast<off_t>(backup.end_offset - backup.start_offset), SEEK_SET);
   for (Buffer bytes; backup.end_offset < end_offset; backup.end_offset += bytes.size()) {
     bytes.resize(std::min(end_offset - backup.end_offset, kMebibyte));
-    // In this order, no byte from after a truncation follows one from before it.
+    // In this order, no byte from after a truncation follows one from before it. The first half of
+    // the log may hold a header that its writer updates.
     if (log.read(backup.end_offset, bytes) != bytes.size() ||
-        !has_copied_bytes(log, copy, backup.start_offset, backup.end_offset))
+        !has_copied_bytes(log, copy, backup.start_offset, backup.end_offset, backup.end_offset / 2))
       return make_error(ErrorCause::kFailed, "the log changed near offset={}", backup.end_offset);
     if (!write_all(copy, bytes)) return upload::make_file_error("write", backup.path);
   }
@@ -202,6 +222,7 @@ Expected<> UnsentBackups::extend_backup(SpoolFile& log, Backup& backup, std::uin
 bool UnsentBackups::has_lost_bytes(const OpenLog& log, const Backup& backup, bool compares_bytes) {
   if (backup.committed_offset >= backup.end_offset) return false;
   if (log.stat.size < backup.end_offset) return true;
+  if (!compares_bytes && !backup.may_keep_record) return false;
   // A writer may update a header or a trailer, and fill preallocated zeros.
   const std::uint64_t offset = std::midpoint(backup.committed_offset, backup.end_offset - 1);
   const FileDescriptor copy(::open(backup.path.c_str(), O_RDONLY | O_CLOEXEC));
@@ -214,6 +235,16 @@ bool UnsentBackups::has_lost_bytes(const OpenLog& log, const Backup& backup, boo
           !std::ranges::equal(expected, actual, [](auto copied, auto present) {
             return copied == 0 || copied == present;
           }));
+}
+
+// Only a log that has waited cannot leave its record to its copy.
+bool UnsentBackups::has_queued_copy(const OpenLog& log, const Backup& backup) const {
+  if (!backup.may_keep_record) return false;
+  const FileDescriptor copy(::open(backup.path.c_str(), O_RDONLY | O_CLOEXEC));
+  return std::ranges::any_of(log.copy_paths, [&](const std::string& path) {
+    const auto file = make_unwatched_spool(spool_directory_)->open_file(path);
+    return file && has_distinctive_bytes(**file, copy, backup.start_offset, backup.end_offset);
+  });
 }
 
 void UnsentBackups::retire_backup(const std::string& log_name, bool is_truncated, Backup& backup,

@@ -44,6 +44,8 @@ class UnsentBackups {
     std::uint64_t start_offset = 0;
     std::uint64_t end_offset = 0;
     std::uint64_t committed_offset = 0;
+    // A truncation may not end the record: the log has waited, or an earlier run made the copy.
+    bool may_keep_record = false;
     // The log lags if `due_offset` is uncommitted at `due_time`.
     std::uint64_t due_offset = 0;
     TimePoint due_time;
@@ -58,6 +60,7 @@ class UnsentBackups {
   // The log is shorter than its backup. Or it has other bytes in the backup's middle, if
   // `compares_bytes`, and otherwise zeros for the backup's end.
   static bool has_lost_bytes(const OpenLog& log, const Backup& backup, bool compares_bytes);
+  [[nodiscard]] bool has_queued_copy(const OpenLog& log, const Backup& backup) const;
   // Publishes the backup, and resets it.
   void retire_backup(const std::string& log_name, bool is_truncated, Backup& backup,
                      std::uint64_t min_free_bytes);

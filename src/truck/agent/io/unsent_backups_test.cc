@@ -128,13 +128,68 @@ TEST_F(UnsentBackupsTest, LogThatShrinksUnderItsRecordPublishesItsBackup) {
 }
 
 TEST_F(UnsentBackupsTest, LogThatBecomesZerosUnderItsRecordPublishesItsBackupOnce) {
+  snapshot_.logs[0].is_waiting = true;
   update_backups();
   spool_.write_file("engine.log", "header" + std::string(5, '\0') + "next");
   for (int count = 0; count < 10; ++count) update_backups();
   EXPECT_THAT(read_files(spool_.directory), ElementsAre(" unsent"));
 }
 
+TEST_F(UnsentBackupsTest, ZerosPublishTheBackupOfALogWhoseWaitHasEnded) {
+  snapshot_.logs[0].is_waiting = true;
+  update_backups();
+  snapshot_.logs[0].is_waiting = false;
+  update_backups();
+  spool_.write_file("engine.log", std::string(11, '\0') + "next");
+  update_backups();
+  EXPECT_THAT(read_files(spool_.directory), ElementsAre(" unsent"));
+}
+
+TEST_F(UnsentBackupsTest, LogThatNeverWaitedKeepsItsBackupUntilItLosesItsRecord) {
+  update_backups();
+  spool_.write_file("engine.log", std::string(11, '\0') + "next");
+  EXPECT_THAT(update_backups(), ElementsAre(" unsent"));
+  EXPECT_THAT(read_files(spool_.directory), IsEmpty());
+  EXPECT_THAT(lose_first_record(), ElementsAre(" unsent"));
+}
+
+TEST_F(UnsentBackupsTest, QueuedCopyReplacesTheBackupOfAWaitingLogOnlyIfItHasTheBytes) {
+  add_log("video.log", "sent frames", 4);
+  for (OpenLog& log : snapshot_.logs) {
+    log.is_waiting = true;
+    log.copy_paths = {log.name + ".1.log"};
+    spool_.write_file(log.copy_paths[0], "head unsent more");
+  }
+  update_backups();
+  for (const OpenLog& log : snapshot_.logs)
+    spool_.write_file(log.name, "head" + std::string(12, '\0'));
+  update_backups();
+  EXPECT_THAT(read_files(spool_.directory), ElementsAre(" frames"));
+}
+
+TEST_F(UnsentBackupsTest, LargeLogPublishesItsBackupForAHoleButNotForWrittenZeros) {
+  constexpr std::size_t kSize = 256 * kKibibyte;
+  for (const std::string name : {"database.log", "video.log"}) {
+    add_log(name, std::string(kSize, name[0]), 0);
+    snapshot_.logs.back().is_waiting = true;
+  }
+  for (int count = 0; count < 20; ++count) update_backups();
+  spool_.overwrite_start("database.log", std::string(kSize, '\0'));
+  resize_file(spool_.directory / "video.log", 0);
+  resize_file(spool_.directory / "video.log", kSize);
+  update_backups();
+  EXPECT_TRUE(read_files(spool_.directory) == std::vector{std::string(kSize, 'v')});
+}
+
+TEST_F(UnsentBackupsTest, UpdatedHeaderDoesNotStopTheExtensionOfASmallBackup) {
+  add_log("video.log", "1 frames", 0);
+  update_backups();
+  spool_.write_file("video.log", "2 frames more");
+  EXPECT_THAT(update_backups(), testing::Contains("1 frames more"));
+}
+
 TEST_F(UnsentBackupsTest, LogThatIsUpdatedInPlaceUnderItsRecordAddsNoFile) {
+  snapshot_.logs[0].is_waiting = true;
   update_backups();
   spool_.write_file("engine.log", "updated" + std::string(3, '\0') + "bytes");
   for (int count = 0; count < 10; ++count) update_backups();
