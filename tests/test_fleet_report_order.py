@@ -1,8 +1,12 @@
 """The order of a truck's reports and listings after a delay, or a return to a snapshot."""
 
+import contextlib
 import json
+import select
 import shutil
 import signal
+import socket
+import threading
 import time
 
 import pytest
@@ -15,8 +19,9 @@ from harness.uploads import Route
 from test_fleet_control import wait_for_truck
 
 
-def create_agent(testbed, server):
-    return Agent(Route(testbed, server, ["--network", "udp", "--server", server.address]),
+def create_agent(testbed, server, address=None):
+    arguments = ["--network", "udp", "--server", address or server.address]
+    return Agent(Route(testbed, server, arguments),
                  'rule = [{pattern = "*.mp4", on_request = true}]\n')
 
 
@@ -42,8 +47,7 @@ def is_configuration_applied(server):
 
 
 @pytest.mark.parametrize("wrapper", [[], pytest.param(
-    ["unshare", "--time", "--monotonic", 600], marks=[pytest.mark.privileged, pytest.mark.xfail(
-        raises=AssertionError, strict=False, reason="a delay of 600 s equals a snapshot")])])
+    ["unshare", "--time", "--monotonic", 600], marks=pytest.mark.privileged)])
 def test_delayed_listing_does_not_replace_a_later_one(testbed, wrapper):
     servers = paused_server, peer, _ = start_monitored_cluster(testbed, is_routable=False)
     agent = create_agent(testbed, paused_server)
@@ -64,8 +68,67 @@ def test_delayed_listing_does_not_replace_a_later_one(testbed, wrapper):
     assert [list_spool_names(server) for server in servers] == [["new.mp4"]] * 3
 
 
+@contextlib.contextmanager
+def run_proxy(server, is_holding):
+    """Yields its address. It queues the datagrams to `server` while `is_holding` is set."""
+    host, port = server.address.rsplit(":", 1)
+    is_stopped = threading.Event()
+
+    def forward_datagrams(proxy):
+        server_address, client_address, queue = (host, int(port)), None, []
+        while not is_stopped.is_set():
+            if select.select([proxy], [], [], 0.05)[0]:
+                datagram, address = proxy.recvfrom(65536)
+                if address == server_address:
+                    proxy.sendto(datagram, client_address)
+                else:
+                    client_address = address
+                    queue.append(datagram)
+            while queue and not is_holding.is_set():
+                proxy.sendto(queue.pop(0), server_address)
+
+    with socket.socket(type=socket.SOCK_DGRAM) as proxy:
+        proxy.bind((host, 0))
+        thread = threading.Thread(target=forward_datagrams, args=[proxy])
+        thread.start()
+        try:
+            yield f"{host}:{proxy.getsockname()[1]}"
+        finally:
+            is_stopped.set()
+            thread.join()
+
+
+def delay_listing(testbed, server, address, is_holding, wrapper=()):
+    """Leaves the listing of a killed agent in the queue of the proxy at `address`."""
+    agent = create_agent(testbed, server, address)
+    agent.add_file("first.mp4", 10)
+    agent.start(wrapper=wrapper)
+    wait_for_listing(server, ["first.mp4"])
+    time.sleep(8)  # The interval between listings.
+    is_holding.set()
+    agent.add_file("old.mp4", 10)
+    time.sleep(8)
+    agent.process.kill()
+
+
+def test_new_connection_admits_no_delayed_listing(testbed):
+    server, is_holding = MonitoredServer(testbed), threading.Event()
+    with run_proxy(server, is_holding) as address:
+        delay_listing(testbed, server, address, is_holding)
+        agent = create_agent(testbed, server)
+        path = agent.add_file("new.mp4", 10)
+        agent.start()
+        wait_for_listing(server, ["new.mp4"])
+        assert agent.route.start_send(path).wait() == 0
+        is_holding.clear()
+        time.sleep(5)
+        assert list_spool_names(server) == ["new.mp4"]
+
+
 @pytest.mark.skipif(not FAKETIME_LIBRARY, reason="libfaketime is not installed")
-def test_delayed_report_replaces_no_later_one_after_a_backward_step_of_the_truck(testbed):
+@pytest.mark.parametrize("has_restart", [False, True])
+def test_delayed_report_replaces_no_later_one_after_a_backward_step_of_the_truck(
+        testbed, has_restart):
     servers = start_monitored_cluster(testbed, is_routable=False)
     arguments = [argument for server in servers for argument in ("--server", server.address)]
     agent = Agent(Route(testbed, servers[0], ["--network", "udp", *arguments]),
@@ -84,8 +147,12 @@ def test_delayed_report_replaces_no_later_one_after_a_backward_step_of_the_truck
     time.sleep(8)
     offset_path.with_suffix(".new").write_text("+0\n")
     offset_path.with_suffix(".new").replace(offset_path)
+    if has_restart:
+        agent.process.kill()
     old_path.unlink()
     agent.add_file("new.mp4", 10)
+    if has_restart:
+        agent.start()
     apply_configuration(peer)
     wait_for_listing(peer, ["new.mp4"])
     time.sleep(3)  # The query that forwards the listing times out after 2 s.
@@ -131,7 +198,7 @@ def make_clock_wrapper(offset_seconds):
 
 @pytest.mark.privileged
 @pytest.mark.skipif(not FAKETIME_LIBRARY, reason="libfaketime is not installed")
-def test_listings_continue_after_a_recent_snapshot(testbed):
+def test_listings_and_reports_continue_after_a_recent_snapshot(testbed):
     servers = start_monitored_cluster(testbed, is_routable=False)
     agent = create_agent(testbed, servers[0])
     agent.add_file("a.mp4", 10)
@@ -142,6 +209,26 @@ def test_listings_continue_after_a_recent_snapshot(testbed):
     agent.start()
     for server in servers:
         wait_for_listing(server, ["a.mp4", "b.mp4"])
+    apply_configuration(servers[0])
+
+
+@pytest.mark.privileged
+@pytest.mark.skipif(not FAKETIME_LIBRARY, reason="libfaketime is not installed")
+@pytest.mark.xfail(raises=AssertionError, strict=False,
+                   reason="journal/bugs/snapshot_rewinds_report_sequence.md")
+def test_listings_continue_after_a_delayed_one_from_before_a_snapshot(testbed):
+    server, is_holding = MonitoredServer(testbed), threading.Event()
+    with run_proxy(server, is_holding) as address:
+        delay_listing(testbed, server, address, is_holding, make_clock_wrapper(3600))
+        agent = create_agent(testbed, server)
+        agent.add_file("a.mp4", 10)
+        agent.start()
+        wait_for_listing(server, ["a.mp4"])
+        is_holding.clear()
+        time.sleep(5)
+        agent.add_file("b.mp4", 10)
+        time.sleep(15)
+        assert list_spool_names(server) == ["a.mp4", "b.mp4"]
 
 
 @pytest.mark.privileged

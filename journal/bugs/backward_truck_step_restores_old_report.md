@@ -9,7 +9,7 @@ After the pause, all servers showed its configuration as `pending` again, and th
 
 **Fix.** The boot's date in a sequence follows only forward steps. Setting the clock after a snapshot is such a step.
 
-**Cost.** The agent keeps that date in memory, so the dates of arrival still decide across a backward step that a restart of the agent follows.
-Until that restart, a snapshot counts as one whose system clock stays rewound, by at most the backward step.
+**Cost.** The agent keeps that date in memory, so [a restart repeated the step](agent_restart_repeats_backward_step.md).
+Until a restart, a snapshot counts as one whose system clock stays rewound, by at most the backward step.
 
 **Test.** `test_delayed_report_replaces_no_later_one_after_a_backward_step_of_the_truck` failed without the fix, with the old listing.

@@ -1,4 +1,4 @@
-# A delayed listing replaced a later one (open)
+# A delayed listing replaced a later one
 
 **Found by** an independent test of operations.
 
@@ -6,10 +6,11 @@
 
 **Cause.** Sequences were compared when a listing was read or copied, but one that arrived always replaced the stored one.
 
-**Fix.** A listing that precedes the stored one by at most five minutes is discarded, unless [the truck has connected since](recent_snapshot_discards_listings.md).
+**Fix.** The server adds the start of the session and the arrival to each sequence. A listing whose sequence is behind the stored one is discarded, unless its session started after the stored one had arrived.
+A truck sends nothing before the handshake, so only [a return to a snapshot](snapshot_rewinds_report_sequence.md) causes that.
 
-**Remaining.** An older one is still stored, since it equals the listing of [a truck that has returned to a snapshot](snapshot_rewinds_report_sequence.md). Discarding it would stop that truck's listings.
+**Failed attempt.** A limit of five minutes separated delays from snapshots. It admitted longer delays, and discarded the [listings](recent_snapshot_discards_listings.md) and [reports](recent_snapshot_discards_reports.md) of a recent snapshot.
 
-**Cost.** Each save first reads the stored listing.
+**Cost.** Each save first reads the stored listing. A stored report or listing has two more dates.
 
-**Test.** `test_delayed_listing_does_not_replace_a_later_one` failed without the fix. Its case with a delay of 600 s is an expected failure.
+**Test.** Both cases of `test_delayed_listing_does_not_replace_a_later_one` failed without the fix.

@@ -6,8 +6,8 @@
 
 **Cause.** Every listing that preceded the stored one by at most five minutes counted as delayed.
 
-**Fix.** A listing carries the time of the truck's last handshake, and is not delayed if that follows the arrival of the stored one. A truck connects again after a snapshot.
+**Fix.** A listing carries the start of its session, and is not delayed if that follows the arrival of the stored one. A truck connects again after a snapshot.
 
-**Cost.** A delayed listing is stored, as in 0.2.0, if its server reads it only after it has learnt of such a handshake.
+**Failed attempt.** The truck's last handshake on any connection [admitted delayed listings](handshake_admits_delayed_listing.md).
 
-**Test.** `test_listings_continue_after_a_recent_snapshot` failed without the fix.
+**Test.** `test_listings_and_reports_continue_after_a_recent_snapshot` failed without the fix.

@@ -12,8 +12,7 @@ struct StoredListing {
   std::int64_t report_time_ms = 0;  // Since 1970; 0 if there is no listing.
   Buffer frame;                     // As the truck sent it, so untrusted.
   std::optional<upload::ReportSequence> sequence;
-  std::int64_t handshake_time_ms = 0;  // The truck's last one when the listing arrived.
-  HAUL_FIELDS(truck, report_time_ms, frame, sequence, handshake_time_ms)
+  HAUL_FIELDS(truck, report_time_ms, frame, sequence)
 };
 
 // Creates `directory` if needed, but not its parent.

@@ -14,7 +14,6 @@ constexpr std::int64_t kAgentReportPrecedenceMs = 86'400'000;
 constexpr tls::UnixTime kMaxClockSkewSeconds = 3600;
 // A version is a time in milliseconds, and no truck may exhaust their range.
 constexpr tls::UnixTime kMaxVersionLeadSeconds = 10 * 366 * 86'400;
-constexpr std::uint64_t kMaxReportDelaySeconds = 300;
 // A page ends with the truck that reaches this size, so that it fits a message between servers.
 constexpr std::size_t kMaxPageBytes = kMebibyte;
 
@@ -39,15 +38,6 @@ bool is_far_ahead(tls::UnixTime time, tls::UnixTime now) {
 
 bool is_plausible_version(std::uint64_t version, tls::UnixTime now) {
   return std::cmp_less(version / 1000, now + kMaxVersionLeadSeconds);
-}
-
-bool is_sequence_delayed(const std::optional<upload::ReportSequence>& sequence,
-                         const std::optional<upload::ReportSequence>& known) {
-  if (!sequence || !known || !is_later_sequence(known, sequence).value_or(false)) return false;
-  if (sequence->boot_hash == known->boot_hash)
-    return known->monotonic_ms - sequence->monotonic_ms <= kMaxReportDelaySeconds * 1000;
-  return sequence->boot_unix_seconds != 0 && known->boot_unix_seconds != 0 &&
-         known->get_unix_seconds() - sequence->get_unix_seconds() <= kMaxReportDelaySeconds;
 }
 
 void merge_truck_status(admin::TruckStatus& merged, admin::TruckStatus truck, tls::UnixTime now) {
@@ -99,8 +89,8 @@ void TruckRegistry::merge_truck(admin::TruckStatus truck, bool is_own_contact) {
 void TruckRegistry::discard_rewound_sequence(Entry& entry, upload::TruckReport& report,
                                              const upload::TruckReport& known) {
   if (!report.sequence) return;
-  if (is_later_sequence(known.sequence, report.sequence).value_or(false) &&
-      !is_sequence_delayed(report.sequence, known.sequence))
+  if (known.sequence && is_sequence_rewound(*report.sequence, *known.sequence) &&
+      is_later_sequence(known.sequence, report.sequence).has_value())
     entry.rewound_boot_hash = report.sequence->boot_hash;
   if (entry.rewound_boot_hash == report.sequence->boot_hash) report.sequence.reset();
 }

@@ -20,11 +20,6 @@ bool is_far_ahead(tls::UnixTime time, tls::UnixTime now);
 // False for a version from a truck that is so far ahead of `now` that no order may exceed it.
 bool is_plausible_version(std::uint64_t version, tls::UnixTime now);
 
-// True if `sequence` precedes `known` by at most five minutes. A message from before that shows
-// that the truck has returned to a snapshot, and is the current one.
-bool is_sequence_delayed(const std::optional<upload::ReportSequence>& sequence,
-                         const std::optional<upload::ReportSequence>& known);
-
 // Combines two servers' knowledge of one truck, in any order. Adds their connections. A contact far
 // ahead of `now` would hide every later one, and the truck's silence, so any other replaces it.
 void merge_truck_status(admin::TruckStatus& merged, admin::TruckStatus truck, tls::UnixTime now);

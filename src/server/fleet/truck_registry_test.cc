@@ -29,21 +29,29 @@ TEST(TruckRegistryTest, SequencesOverrideDatesOnlyWhereTheyProveAnOrder) {
 }
 
 TEST(TruckRegistryTest, IgnoresADelayedReportButNotARewoundSequence) {
-  TruckRegistry trucks;
-  const auto record_report = [&](std::uint64_t time_ms) {
-    trucks.record_report("truck", {.backlog_bytes = time_ms, .sequence = {{2, 1, time_ms}}});
-    return trucks.find_truck("truck").trucks.at(0).report.backlog_bytes;
-  };
-  EXPECT_EQ(record_report(900'000), 900'000U);
-  EXPECT_EQ(record_report(899'000), 900'000U);
-  EXPECT_EQ(record_report(1000), 1000U);
-  EXPECT_EQ(record_report(2000), 2000U);
+  for (const std::uint64_t rewound_ms : {1000, 898'000}) {
+    TruckRegistry trucks;
+    const auto record_report = [&](std::uint64_t time_ms, std::int64_t session_start_ms) {
+      trucks.record_report("truck", {.backlog_bytes = time_ms,
+                                     .sequence = {{2, 1, time_ms, 100, session_start_ms, 5000}}});
+      return trucks.find_truck("truck").trucks.at(0).report.backlog_bytes;
+    };
+    EXPECT_EQ(record_report(900'000, 4000), 900'000U);
+    EXPECT_EQ(record_report(1000, 3000), 900'000U);
+    EXPECT_EQ(record_report(899'000, 5000), 900'000U);
+    EXPECT_EQ(record_report(rewound_ms, 5001), rewound_ms);
+    EXPECT_EQ(record_report(rewound_ms + 1000, 5001), rewound_ms + 1000);
+  }
 }
 
-TEST(TruckRegistryTest, DatesDecideIfTheTruckClockContradictsTheSequences) {
-  const ReportSequence rewound{2, 1, 1000, 9000};
-  for (const ReportSequence old_sequence : {ReportSequence{2, 1, 900'000, 100}, {3, 2, 1000, 5000}})
-    EXPECT_EQ(merge_reports(rewound, old_sequence), rewound);
+TEST(TruckRegistryTest, DatesDecideIfTheTruckClockAndTheSessionContradictTheSequences) {
+  const ReportSequence rewound{2, 1, 1000, 9000, 5001};
+  const ReportSequence delayed{2, 1, 1000, 9000, 5000};
+  for (const ReportSequence other :
+       {ReportSequence{2, 1, 900'000, 100, 0, 5000}, {3, 2, 1000, 5000, 0, 5000}}) {
+    EXPECT_EQ(merge_reports(rewound, other), rewound);
+    EXPECT_EQ(merge_reports(delayed, other), other);
+  }
   const ReportSequence later{3, 2, 1000, 9100};
   EXPECT_EQ(merge_reports(rewound, later), later);
 }
@@ -55,7 +63,8 @@ TEST(TruckRegistryTest, AcceptsTheReportsOfASnapshotWhoseSystemClockIsRewoundToo
     trucks.record_report("truck", {.sequence = old_sequence});
     admin::TruckStatus replica_status = trucks.find_truck("truck").trucks.at(0);
     for (const std::uint64_t time_ms : {1000, 2000})
-      trucks.record_report("truck", {.backlog_bytes = time_ms, .sequence = {{2, 1, time_ms, 100}}});
+      trucks.record_report("truck",
+                           {.backlog_bytes = time_ms, .sequence = {{2, 1, time_ms, 100, 1}}});
     merge_truck_status(replica_status, trucks.find_truck("truck").trucks.at(0),
                        replica_status.last_contact_time);
     EXPECT_EQ(replica_status.report.backlog_bytes, 2000U);

@@ -2,6 +2,8 @@
 
 #include <spdlog/spdlog.h>
 
+#include "server/fleet/truck_registry.h"
+
 namespace haul::server {
 namespace {
 
@@ -21,10 +23,13 @@ bool is_later_listing(const fleet::StoredListing& left, const fleet::StoredListi
                 rank_report_time(right.report_time_ms, now_ms));
 }
 
-// A truck that has returned to a snapshot has an earlier sequence too, but has connected since.
-bool is_listing_delayed(const fleet::StoredListing& listing, const fleet::StoredListing& stored) {
-  return listing.handshake_time_ms <= stored.report_time_ms &&
-         is_sequence_delayed(listing.sequence, stored.sequence);
+// No session starts after an arrival that is far ahead of `now_ms`, so it would hide every rewind.
+bool is_listing_delayed(const fleet::StoredListing& listing, const fleet::StoredListing& stored,
+                        std::int64_t now_ms) {
+  return listing.sequence && stored.sequence &&
+         is_sequence_behind(*listing.sequence, *stored.sequence) &&
+         !is_sequence_rewound(*listing.sequence, *stored.sequence) &&
+         !is_far_ahead(stored.sequence->arrival_time_ms / 1000, now_ms / 1000);
 }
 
 Expected<fleet::StoredListing> select_latest_listing(
@@ -54,8 +59,6 @@ bool ListingService::accept_document(const std::string& truck, upload::TruckDocu
   if (document.id.kind != upload::DocumentKind::kSpoolListing) return true;
   fleet::StoredListing listing{truck, clock_.read_time_ms(), std::move(document.content),
                                document.sequence};
-  for (const admin::TruckStatus& status : trucks_.find_truck(truck).trucks)
-    listing.handshake_time_ms = status.handshake_time_ms;
   if (!start_save(listing)) return false;
   loop_.post([this, truck, query = encode_tagged(PeerQuery(ListingQuery{std::move(listing)}))] {
     peers_.send_query(peers_.list_replicas(truck), query, [](const cluster::QueryAnswers&) {});
@@ -73,7 +76,8 @@ bool ListingService::start_save(fleet::StoredListing listing) {
   const std::size_t size = listing.frame.size() + kListingOverheadSize;
   unsaved_bytes_ += size;
   file_pool_.submit([this, size, entry, listing = std::move(listing)] {
-    if (!is_listing_delayed(listing, load_header(listing.truck))) save_listing(listing);
+    if (!is_listing_delayed(listing, load_header(listing.truck), clock_.read_time_ms()))
+      save_listing(listing);
     const std::lock_guard worker_lock(mutex_);
     unsaved_bytes_ -= size;
     unsaved_trucks_.erase(entry);

@@ -5,7 +5,7 @@
 #include <set>
 
 #include "os/runtime/worker_pool.h"
-#include "server/fleet/truck_registry.h"
+#include "server/fleet/cluster_clock.h"
 #include "server/service/peer_query.h"
 
 namespace haul::server {
@@ -16,12 +16,8 @@ class ListingService {
   using ListingCallback = std::function<void(Expected<fleet::StoredListing>)>;
 
   ListingService(runtime::EventLoop& loop, std::filesystem::path directory, Peers peers,
-                 TruckRegistry& trucks)
-      : loop_(loop),
-        directory_(std::move(directory)),
-        peers_(std::move(peers)),
-        trucks_(trucks),
-        clock_(trucks.get_clock()) {}
+                 const ClusterClock& clock)
+      : loop_(loop), directory_(std::move(directory)), peers_(std::move(peers)), clock_(clock) {}
 
   // Thread-safe. As upload::ServerHooks::accept_document.
   bool accept_document(const std::string& truck, upload::TruckDocument document);
@@ -43,7 +39,6 @@ class ListingService {
   runtime::EventLoop& loop_;
   std::filesystem::path directory_;
   Peers peers_;
-  const TruckRegistry& trucks_;
   const ClusterClock& clock_;
   std::mutex mutex_;  // For the next two.
   std::size_t unsaved_bytes_ = 0;
