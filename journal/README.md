@@ -155,7 +155,7 @@ those written during the work on 0.2.1 are in `tests/reproductions` of commits 9
 - [A copy of the archive without its latest manifests was accepted](bugs/incomplete_archive_copy_is_accepted.md)
 - [A corrected clock withheld a request](bugs/corrected_clock_withholds_request.md)
 - [A damaged uncommitted tail makes the committed prefix unreadable (open)](bugs/damaged_uncommitted_tail_blocks_partial_get.md)
-- [A delayed listing replaced a later one (open)](bugs/delayed_listing_replaces_later_one.md)
+- [A delayed listing replaced a later one](bugs/delayed_listing_replaces_later_one.md)
 - [A deleted log without unsent bytes never completed after a kill](bugs/committed_deleted_log_never_completes.md)
 - [A drain filled its receiver and then waited](bugs/drain_fills_receiver_and_hangs.md)
 - [A drain made a damaged complete version absent](bugs/drain_makes_damaged_version_absent.md)
@@ -181,6 +181,7 @@ those written during the work on 0.2.1 are in `tests/reproductions` of commits 9
 - [A forged DATA_ACK went unnoticed on a connection with one path](bugs/forged_data_ack_on_one_path.md)
 - [A formerly fast clock hid a drained server's manifest from restored replicas](bugs/fast_clock_hides_manifest_from_restore.md)
 - [A forward clock step aged the files of an earlier boot](bugs/clock_step_erases_files_of_earlier_boot.md)
+- [A forward clock step during an upgrade aged the files of 0.2.0 (open)](bugs/step_during_upgrade_erases_files.md)
 - [A full archive stopped a server after the upgrade from 0.1](bugs/upgrade_with_full_archive_stops_service.md)
 - [A full disk spent its reserve on refused uploads](bugs/full_disk_refuses_removal.md)
 - [A full replica and a restart ended a stream's upload](bugs/full_replica_ends_stream_upload.md)
@@ -204,6 +205,7 @@ those written during the work on 0.2.1 are in `tests/reproductions` of commits 9
 - [A local renewal left an applied certificate order rejected](bugs/local_renewal_leaves_rejected_certificate.md)
 - [A log that lost its name lost its rule](bugs/overtaken_log_becomes_expendable.md)
 - [A log that regained its size within one poll was not uploaded (open above 64 KiB)](bugs/regrown_log_is_not_uploaded.md)
+- [A log that regrows at once and is then idle loses a generation (open)](bugs/idle_regrown_log_is_lost.md)
 - [A log that resembled a copy waited 60 s for its first commit](bugs/log_that_resembles_copy_waits.md)
 - [A log that waited for a link blocked a later one](bugs/waiting_log_blocks_requested_log.md)
 - [A log that waited for a link blocked an incident](bugs/waiting_log_blocks_incident_log.md)
@@ -292,6 +294,7 @@ those written during the work on 0.2.1 are in `tests/reproductions` of commits 9
 - [A replica that started before its archive mount kept its copies](bugs/late_archive_mount_evicts_nothing.md)
 - [A request answered "no match" for a temporary file](bugs/request_ignores_temporary_file.md)
 - [A request answered "no match" for an unreadable directory](bugs/request_ignores_unreadable_directory.md)
+- [A request counted the next generation of a regrown log (open with equal first bytes)](bugs/request_reports_lost_log_as_saved.md)
 - [A request dropped an open recording](bugs/request_drops_open_recording.md)
 - [A request for a growing log never ended](bugs/request_for_growing_log_never_ends.md)
 - [A request missed a log after copytruncate](bugs/request_misses_log_after_copytruncate.md)
@@ -306,6 +309,7 @@ those written during the work on 0.2.1 are in `tests/reproductions` of commits 9
 - [A restart during a pending archive check suspended the whole cluster](bugs/restart_during_archive_check_suspends_cluster.md)
 - [A restart ended running uploads while the server read the manifests](bugs/restart_with_archive_ends_stream_upload.md)
 - [A restart forgot a route with a long round trip](bugs/restart_forgets_slow_route.md)
+- [A restart of the agent repeated an old backward step of its clock](bugs/agent_restart_repeats_backward_step.md)
 - [A restart reset a quota that had a remote reset_day](bugs/quota_resets_with_remote_reset_day.md)
 - [A restart uploaded the backup of a log that it also continued](bugs/restart_uploads_backup_of_continued_log.md)
 - [A restarted single server exported nothing to a shared archive](bugs/shared_archive_stops_exports_after_restart.md)
@@ -343,6 +347,7 @@ those written during the work on 0.2.1 are in `tests/reproductions` of commits 9
 - [A server that had refused its export target declared objects lost there](bugs/refused_target_marks_objects_lost.md)
 - [A server that is full of connections misses upload deadlines](bugs/full_server_misses_upload_deadlines.md)
 - [A server that refused every upload and query was ready](bugs/minority_server_stays_ready.md)
+- [A server that was stopped during a clock step counts it twice (open)](bugs/absent_server_doubles_clock_step.md)
 - [A server whose disk blocked during its start ignored SIGTERM](bugs/blocked_start_ignores_sigterm.md)
 - [A server with a fast clock denied the request that it had confirmed](bugs/fast_server_denies_confirmed_request.md)
 - [A server with a slow clock confirmed an expired request](bugs/slow_server_clock_drops_request.md)
@@ -417,6 +422,7 @@ those written during the work on 0.2.1 are in `tests/reproductions` of commits 9
 - [An escaped pattern matched a second file](bugs/request_pattern_matches_escaped_name.md)
 - [An idle stream did not connect over a new link](bugs/idle_stream_misses_new_link.md)
 - [An idle stream failed behind a proxy](bugs/idle_stream_fails_behind_proxy.md)
+- [An inexact correction of a backward step postpones erasure (open)](bugs/inexact_correction_blocks_erasure.md)
 - [An object remained after a successful removal](bugs/removed_version_keeps_object.md)
 - [An object that was corrupted under its ETag counted as a copy](bugs/corrupt_object_counts_as_saved.md)
 - [An observer of the first handshake can join or reset a connection (open)](bugs/handshake_observer_joins.md)
@@ -432,9 +438,11 @@ those written during the work on 0.2.1 are in `tests/reproductions` of commits 9
 - [An unmount during an export created a false archive](bugs/unmount_during_export_creates_false_archive.md)
 - [An unresponsive former directory delayed a move of the archive](bugs/hung_former_mount_blocks_move.md)
 - [An unwritable state prevented a rollback](bugs/read_only_state_blocks_rollback.md)
+- [An updated header stopped a small backup](bugs/header_update_stalls_small_backup.md)
 - [An upload reopened below its committed offset](bugs/resume_below_committed_offset.md)
 - [An upload whose prefix was evicted resumed at offset 0](bugs/evicted_prefix_resumes_at_zero.md)
 - [Any cluster replaced a damaged owner object](bugs/damaged_owner_object_changes_owner.md)
+- [Any new connection of a truck admitted its delayed listing](bugs/handshake_admits_delayed_listing.md)
 - [Backups from before a handoff hid exported files](bugs/backups_before_handoff_hide_files.md)
 - [Backups in the state directory outlived their saved log](bugs/obsolete_overflow_backup_deletes_unsaved_files.md)
 - [Backups of truncated logs fill the spool](bugs/truncated_backups_fill_spool.md)
@@ -475,6 +483,7 @@ those written during the work on 0.2.1 are in `tests/reproductions` of commits 9
 - [One failed write ended a stream's upload](bugs/failed_write_ends_stream_upload.md)
 - [One fast clock of three dated uploads ahead](bugs/one_fast_clock_postdates_file.md)
 - [One fast peer clock overrode a correct entry server](bugs/one_fast_peer_clock_postdates_completions.md)
+- [One long delay disabled the order of a truck's reports](bugs/long_delay_disables_report_order.md)
 - [One lost prefix was counted at each Open](bugs/lost_commit_is_counted_at_each_open.md)
 - [One postdated certificate blocked every renewal](bugs/postdated_certificate_blocks_fleet_renewal.md)
 - [One server with an outdated prefix suspended the cluster](bugs/one_wrong_prefix_suspends_cluster.md)
@@ -510,6 +519,7 @@ those written during the work on 0.2.1 are in `tests/reproductions` of commits 9
 - [The backup of a deleted log missed writes through a mapping](bugs/mapped_deleted_log_loses_lines_at_clean_stop.md)
 - [The backup of a log without a record lost its rule](bugs/unidentified_log_loses_name_and_rule.md)
 - [The backup of a moved log passed for the closed log, and displaced unsaved files](bugs/backup_of_moved_log_passes_for_the_log.md)
+- [The backup of a preallocated log lacks its later lines (open)](bugs/preallocated_log_has_stale_backup.md)
 - [The backup of a truncated expendable log displaced newer files](bugs/truncated_backup_displaces_expendable_file.md)
 - [The console could not play a large evicted clip](bugs/console_cannot_play_large_evicted_clip.md)
 - [The copy of a deleted log was not made, or lost its name, rule or order](bugs/copies_of_deleted_logs.md)
@@ -528,6 +538,7 @@ those written during the work on 0.2.1 are in `tests/reproductions` of commits 9
 - [The listings of a truck that returned to a recent snapshot were discarded](bugs/recent_snapshot_discards_listings.md)
 - [The object check of a saved file delayed the later files of a send (open)](bugs/object_check_blocks_new_file.md)
 - [The quota omitted the padding of small commits](bugs/followed_logs_exceed_quota.md)
+- [The reports of a truck that returned to a recent snapshot were discarded](bugs/recent_snapshot_discards_reports.md)
 - [The restored backup of a moved log lost the rule of its path](bugs/restored_backup_of_moved_log_loses_its_rule.md)
 - [The scrub compared only the size of an object from release 0.1](bugs/scrub_misses_altered_migrated_object.md)
 - [The scrub exceeded `scrub_rate` after every ETag had changed](bugs/scrub_ignores_rate_after_bucket_copy.md)
@@ -563,6 +574,7 @@ those written during the work on 0.2.1 are in `tests/reproductions` of commits 9
 - [Without a majority of correct clocks, files get a wrong date (open)](bugs/clocks_without_majority_misdate_files.md)
 - [Without a quota, one truck could stop all others](bugs/one_truck_fills_a_disk.md)
 - [Wrong clocks and changes of reset_day reset a quota](bugs/quota_resets_with_slow_clock.md)
+- [Zeros in a log published a needless backup (open for some copies)](bugs/zeros_publish_needless_backup.md)
 - [`add` directly after `drain` was refused for lack of space](bugs/add_after_drain_lacks_space.md)
 - [`agent --once` abandoned a growing log that had left the spool](bugs/once_abandons_growing_log_outside_spool.md)
 - [`agent --once` did not exit while a followed log grew](bugs/once_never_exits_with_growing_log.md)
