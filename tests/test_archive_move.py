@@ -26,6 +26,10 @@ def make_prefix_config(stub, prefix, settings=""):
     return make_config(stub, settings) + f'prefix = "{prefix}"\n'
 
 
+def list_manifests(stub):
+    return sorted(key for key in list(stub.objects) if "/.haul/index/" in key)
+
+
 def make_directory_config(directory):
     return f'[export]\ndirectory = "{directory}"\ntrust_directory = true\n'
 
@@ -117,6 +121,23 @@ def test_a_rolling_move_refuses_an_outdated_copy(testbed):
     assert not any(move_to_copy(tier, stub, server) for server in later_servers)
     copy_archive(stub)
     wait_until(lambda: all(map(has_accepted_target, tier.servers)), "every server's claim")
+
+
+def test_a_copy_with_only_the_newest_of_the_later_exports_is_refused(testbed):
+    """As after a rolling move in which two members have exported "clip", one to each prefix."""
+    stub = S3Stub(testbed)
+    tier = IngestTier(testbed, make_prefix_config(stub, "old"))
+    export_files(tier, {"first": 1000})
+    copied_keys = set(stub.objects)
+    export_files(tier, {"omitted": 1000})
+    omitted_keys = set(stub.objects) - copied_keys
+    export_files(tier, {"clip": 1000})
+    copy_archive(stub)
+    for key in omitted_keys:
+        del stub.objects["new" + key.removeprefix("old")]
+    assert not move_to_copy(tier, stub, tier.servers[0])
+    copy_archive(stub)
+    wait_until(lambda: has_accepted_target(tier.servers[0]), "the claim of the complete copy")
 
 
 def test_a_rolling_move_to_another_endpoint_refuses_an_outdated_copy(testbed):
@@ -222,6 +243,45 @@ def test_a_member_accepts_a_target_whose_loss_its_peers_have_accepted(testbed):
     wait_for_archive_check(tier)
     assert run_get(server, "first").returncode == 1
     assert remove_file(server, files).returncode == 0
+
+
+def test_an_accepted_loss_covers_the_manifest_of_an_event(testbed):
+    former_stub, stub = S3Stub(testbed), S3Stub(testbed)
+    tier = IngestTier(
+        testbed, make_prefix_config(former_stub, "old") + former_stub.get_webhook_config(), 3)
+    export_files(tier, {"first": 1000})
+    wait_until(lambda: former_stub.events and len(list_manifests(former_stub)) >= 2,
+               "the event's manifest")
+    peer, other_peer, server = sorted(
+        tier.servers, key=lambda server: read_status(server)["metrics"]["exported_objects_total"])
+    cluster_id = former_stub.objects["old/.haul/cluster-id"].content.decode().strip()
+    for settings, message in [("", "target has changed"),
+                              (f'cluster_id = "{cluster_id}"', "target answers")]:
+        tier.config_path.write_text(make_prefix_config(stub, "new", settings))
+        for member in (peer, other_peer):
+            member.process.kill()
+            member.start()
+            wait_until(lambda: message in member.process.read_stderr(), message)
+    assert move_to_copy(tier, stub, server)
+
+
+def test_a_manifest_that_the_scrub_has_replaced_does_not_block_a_move(testbed):
+    former_stub, stub = S3Stub(testbed), S3Stub(testbed)
+    tier = IngestTier(testbed, make_prefix_config(former_stub, "old", 'scrub_interval = "3s"'), 3)
+    files = export_files(tier, {"clip": 1000})
+    server = min(tier.servers,
+                 key=lambda server: read_status(server)["metrics"]["exported_objects_total"])
+    backup = dict(former_stub.objects)
+    assert remove_file(server, files).returncode == 0
+    former_stub.objects = backup
+    wait_until(lambda: not any("/clip@" in key for key in former_stub.list_keys()), "the scrub")
+    time.sleep(6)  # Two scrub intervals.
+    export_files(tier, {"later": 1000})
+    tier.kill()
+    copy_archive(stub, former_stub)
+    tier.config_path.write_text(make_prefix_config(stub, "new"))
+    tier.start()
+    wait_until(lambda: all(map(has_accepted_target, tier.servers)), "every server's claim")
 
 
 @pytest.mark.parametrize("server_count", [3, 4])

@@ -88,12 +88,15 @@ void ManifestWriter::process(TimePoint now) {
                  [this, layout, key, sha256 = payload.sha256,
                   callbacks = std::move(batch.callbacks)](const auto& result) {
                    is_writing_ = false;
+                   bool is_referenced = false;
                    for (const auto& [revision, callback] : callbacks) {
+                     if (!callback) continue;
+                     is_referenced = true;
                      const storage::ManifestReference reference{revision, last_sequence_, sha256};
                      callback(result.map([&](const StoredObject&) { return reference; }));
                    }
                    if (!result) return;
-                   if (!context_.is_single_server) {
+                   if (is_referenced && !context_.is_single_server) {
                      context_.store.put_metadata(kWrittenManifestKey, {key.begin(), key.end()},
                                                  [](const Expected<>&) {});
                    }

@@ -5,7 +5,8 @@
 
 namespace haul::exporter {
 
-// In the metadata of a cluster member's store: the key of the last manifest that it has written.
+// In the metadata of a cluster member's store: the key of the last manifest that it has written
+// for a record to reference.
 inline constexpr const char* kWrittenManifestKey = "export_written_manifest";
 
 // The store's metadata holds the key of the last manifest that this disk has written or restored.
@@ -32,6 +33,7 @@ class ManifestWriter final : public Task {
 
   // Succeeds once the archive has a verified manifest with `version`. The scrub checks that
   // manifest if the caller commits the reference. Requires a cluster id.
+  // `callback` is null if no record will reference the manifest.
   void write_entry(catalog::Version version, EntryCallback callback);
   // Call it for each changed record. Keeps kLastManifestKey recent while only other servers write
   // manifests, so that a start does not read all of theirs.

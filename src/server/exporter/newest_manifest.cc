@@ -10,6 +10,7 @@ namespace {
 
 constexpr std::uint64_t kFirstRangeMilliseconds = 120'000;
 constexpr std::uint64_t kRangeGrowthFactor = 8;
+constexpr std::size_t kMaxFormerKeyCount = 16;
 
 KeyLayout get_layout(const Context& context) { return {*context.coordinator.get_cluster_id()}; }
 
@@ -23,7 +24,8 @@ class NewestManifestSearch final : public Operation<NewestManifests> {
       : Operation(std::move(callback)),
         context_(context),
         scope_(scope),
-        layout_(get_layout(context)) {}
+        layout_(get_layout(context)),
+        written_key_(to_string_view(context.store.get_metadata(kWrittenManifestKey))) {}
 
   void start() { scan_records(std::nullopt); }
 
@@ -45,15 +47,17 @@ class NewestManifestSearch final : public Operation<NewestManifests> {
     const storage::ExportRecord* object = state.find_object();
     if (scope_ == RecordScope::kWithObject && object == nullptr) return;
     std::string key = make_manifest_key(layout_, state.manifest->sequence, state.manifest->sha256);
+    is_written_key_recorded_ |= key == written_key_;
     if (key <= manifests_.recorded_key) return;
     manifests_.recorded_key = std::move(key);
     if (scope_ == RecordScope::kWithObject) manifests_.object_key = object->key;
   }
 
-  // A listing only ascends, so it starts further back until it finds a manifest.
+  // A listing only ascends, so it starts further back until it finds enough manifests.
   void list_earlier_range() {
     start_sequence_ -= std::min(start_sequence_, range_width_);
     range_width_ = std::min(range_width_, UINT64_MAX / kRangeGrowthFactor) * kRangeGrowthFactor;
+    range_keys_.clear();
     list_former_target(make_manifest_key(layout_, start_sequence_, {}));
   }
 
@@ -62,10 +66,16 @@ class NewestManifestSearch final : public Operation<NewestManifests> {
     const auto handle_page = [this](const Expected<KeyPage>& page) {
       if (!page) return finish_search();
       for (const std::string& key : page->keys) {
-        if (get_manifest_sequence(key) != 0) manifests_.former_key = key;
+        if (get_manifest_sequence(key) != 0) range_keys_.push_back(key);
+        if (range_keys_.size() > kMaxFormerKeyCount) range_keys_.pop_front();
+      }
+      // An error in a repeated listing must not discard the higher keys of the previous one.
+      std::deque<std::string>& keys = manifests_.former_keys;
+      if (!range_keys_.empty() && (keys.empty() || range_keys_.back() >= keys.back())) {
+        keys = range_keys_;
       }
       if (page->is_truncated) return list_former_target(page->keys.back());
-      if (manifests_.former_key.empty() && start_sequence_ > 0) return list_earlier_range();
+      if (keys.size() < kMaxFormerKeyCount && start_sequence_ > 0) return list_earlier_range();
       finish_search();
     };
     context_.former_target->list_objects(layout_.get_manifest_prefix(), after,
@@ -73,11 +83,8 @@ class NewestManifestSearch final : public Operation<NewestManifests> {
   }
 
   void finish_search() {
-    const Buffer value = context_.store.get_metadata(kWrittenManifestKey);
-    const std::string written_key(to_string_view(value));
-    if (manifests_.former_key.empty() && scope_ == RecordScope::kAll &&
-        written_key.starts_with(layout_.get_manifest_prefix())) {
-      manifests_.former_key = written_key;
+    if (manifests_.former_keys.empty() && scope_ == RecordScope::kAll && is_written_key_recorded_) {
+      manifests_.former_keys = {written_key_};
     }
     finish(manifests_);
   }
@@ -85,7 +92,10 @@ class NewestManifestSearch final : public Operation<NewestManifests> {
   Context& context_;
   RecordScope scope_;
   KeyLayout layout_;
+  std::string written_key_;
+  bool is_written_key_recorded_ = false;
   NewestManifests manifests_;
+  std::deque<std::string> range_keys_;
   std::uint64_t start_sequence_ = 0;
   std::uint64_t range_width_ = kFirstRangeMilliseconds;
 };
@@ -96,11 +106,14 @@ class MissingManifestSearch final : public Operation<std::string> {
       : Operation(std::move(callback)), context_(context), manifests_(std::move(manifests)) {}
 
   void start() {
-    if (manifests_.former_key.empty()) return check_recorded_key();
-    check_key(manifests_.former_key, [this](bool exists) {
-      if (exists) return check_recorded_key();
-      find_loss_marker(context_, manifests_.former_key, bind_success_step([this](bool is_covered) {
-                         is_covered ? check_recorded_key() : finish(manifests_.former_key);
+    if (manifests_.former_keys.empty()) return check_recorded_key();
+    const std::string key = manifests_.former_keys.back();
+    manifests_.former_keys.pop_back();
+    check_key(key, [this, key](bool exists) {
+      if (exists) return start();
+      // A marker covers the lower keys too.
+      find_loss_marker(context_, key, bind_success_step([this, key](bool is_covered) {
+                         is_covered ? check_recorded_key() : finish(key);
                        }));
     });
   }
@@ -156,8 +169,10 @@ void find_loss_marker(Context& context, const std::string& manifest_key, Callbac
 }
 
 void write_loss_marker(Context& context, const NewestManifests& manifests, Callback<> callback) {
-  const std::uint64_t sequence = std::max(get_manifest_sequence(manifests.recorded_key),
-                                          get_manifest_sequence(manifests.former_key));
+  std::uint64_t sequence = get_manifest_sequence(manifests.recorded_key);
+  if (!manifests.former_keys.empty()) {
+    sequence = std::max(sequence, get_manifest_sequence(manifests.former_keys.back()));
+  }
   store_metadata(context, make_loss_marker_key(get_layout(context), sequence),
                  Payload::create({'\n'}),
                  [callback = std::move(callback)](const Expected<StoredObject>& result) {

@@ -1,6 +1,8 @@
 // Detects an outdated copy of the archive by the manifests that it lacks.
 #pragma once
 
+#include <deque>
+
 #include "server/exporter/context.h"
 
 namespace haul::exporter {
@@ -9,10 +11,11 @@ namespace haul::exporter {
 struct NewestManifests {
   std::string recorded_key;  // The highest one that a local record names.
   std::string object_key;    // With RecordScope::kWithObject, the object of that record.
-  // The highest one in Context::former_target. During a rolling move, `recorded_key` may be higher,
-  // and may have been written to the new target. If the former target is unreadable, this is the
-  // last one that this server has written, so the member with the newest one still requires it.
-  std::string former_key;
+  // The highest ones in Context::former_target, ascending. During a rolling move, `recorded_key`
+  // may have been written to the new target, and two members may write the same key to both.
+  // If the former target is unreadable, this is the last one that this server has written,
+  // provided that a local record names it: the scrub replaces no other after a loss.
+  std::deque<std::string> former_keys;
 };
 
 enum class RecordScope : std::uint8_t { kAll, kWithObject };
