@@ -22,6 +22,10 @@ class FalseLossError(Exception):
     pass
 
 
+class OutdatedCopyError(Exception):
+    pass
+
+
 def make_prefix_config(stub, prefix, settings=""):
     return make_config(stub, settings) + f'prefix = "{prefix}"\n'
 
@@ -156,6 +160,62 @@ def test_a_rolling_move_to_another_endpoint_refuses_an_outdated_copy(testbed):
     wait_until(lambda: all(map(has_accepted_target, tier.servers)), "every server's claim")
 
 
+def find_exported_trucks(tier, server):
+    """Returns indexes of trucks that `server` exports. Every server is a replica of one of them."""
+    def read_counts(metric):
+        return {member: read_status(member)["metrics"][metric] for member in tier.servers}
+
+    truck_indexes, replicas = [], set()
+    for truck_index in range(2, 100):
+        object_counts, upload_counts = map(
+            read_counts, ("exported_objects_total", "exported_uploads"))
+        export_clip(tier, truck_index, "probe")
+        if read_counts("exported_objects_total")[server] > object_counts[server]:
+            truck_indexes.append(truck_index)
+            replicas |= {member for member, count in read_counts("exported_uploads").items()
+                         if count > upload_counts[member]}
+        if len(replicas) == len(tier.servers):
+            return truck_indexes
+    pytest.fail(f"truck_indexes={truck_indexes} do not cover every server")
+
+
+@pytest.mark.xfail(raises=OutdatedCopyError, strict=True,
+                   reason="journal/bugs/move_without_written_manifest_accepts_outdated_copy.md")
+@pytest.mark.parametrize("change", ["empty_disk", "upgrade"])
+def test_a_rolling_move_refuses_an_outdated_copy_without_the_writers_metadata(testbed, change):
+    former_stub, stub, new_binary = S3Stub(testbed), S3Stub(testbed), testbed.binary
+    if change == "upgrade":
+        testbed.binary = get_released_binary("0.2.0")
+    former_config = make_prefix_config(former_stub, "old", "evict = false")
+    tier = IngestTier(testbed, former_config, 4)
+    export_clip(tier, 1, "first")
+    first_server, *later_servers = sorted(tier.servers, key=lambda server: [
+        read_status(server)["metrics"][metric]
+        for metric in ("exported_uploads", "exported_objects_total")])
+    truck_indexes = find_exported_trucks(tier, first_server)
+    if change == "empty_disk":
+        wait_until(lambda: all(map(has_accepted_target, tier.servers)), "every server's claim")
+    copy_archive(stub, former_stub)
+    testbed.binary = new_binary
+    assert move_to_copy(tier, stub, first_server)
+    wait_for_readiness(tier)
+    export_clip(tier, 1)
+    if change == "empty_disk":
+        writer, upload_count = later_servers[-1], tier.sum_metric("exported_uploads")
+        writer.process.kill()
+        shutil.rmtree(writer.data_directory)
+        tier.config_path.write_text(former_config)
+        writer.start()
+        wait_until(lambda: has_accepted_target(writer), "the claim of the former target")
+        tier.wait_for_metric("exported_uploads", upload_count)
+        wait_for_readiness(tier)
+    time.sleep(2)  # Manifest keys have a resolution of 1 s.
+    for truck_index in truck_indexes:
+        export_clip(tier, truck_index, "later")
+    if all([move_to_copy(tier, stub, server) for server in later_servers]):
+        raise OutdatedCopyError("every server accepts prefix=new, which lacks truck-1/clip")
+
+
 def test_a_move_from_a_directory_to_s3_refuses_an_outdated_copy(testbed):
     target, stub = DirectoryTarget(testbed), S3Stub(testbed)
     tier, server, _ = export_first_file(testbed, make_config(target))
@@ -284,16 +344,39 @@ def test_a_manifest_that_the_scrub_has_replaced_does_not_block_a_move(testbed):
     wait_until(lambda: all(map(has_accepted_target, tier.servers)), "every server's claim")
 
 
+def wait_for_unexported_file(tier, stub, server, files):
+    """Returns `files`, or a later file, whose object `server` misses before its eviction.
+
+    A replica that reads the state during the writer's commit exports the file to its target too.
+    """
+    for index in range(5):
+        [path] = files
+        key_prefix = f"truck-1/{path.name}@"
+
+        def has_duplicate():
+            return any(key.startswith(f"new/{key_prefix}") for key in list(stub.objects))
+
+        wait_until(lambda: has_duplicate()
+                   or f"lacks object {key_prefix}" in server.process.read_stderr(), "the check")
+        if not has_duplicate():
+            return files
+        files = write_files(tier.testbed, {f"clip-{index}": 1000})
+        tier.send_files(files)
+    pytest.fail("the moved server has exported 5 files of which it is not the first replica")
+
+
 @pytest.mark.parametrize("server_count", [3, 4])
 def test_a_moved_member_denies_no_file_of_the_former_target(testbed, server_count):
     stub = S3Stub(testbed)
     tier, server, files = export_after_first_move(testbed, stub, server_count)
-    [key] = [key for key in list(stub.objects) if "clip@" in key]
     if server_count == 4:
         tier.wait_for_metric("stored_bytes", 0)
         assert run_get(server, "clip").returncode == 75
     else:  # Its check before the eviction.
+        files = wait_for_unexported_file(tier, stub, server, files)
         tier.wait_for_warning("may use another target")
+    [path] = files
+    [key] = [key for key in list(stub.objects) if f"{path.name}@" in key]
     assert tier.sum_metric("archive_lost_uploads") == 0
     stub.intercept_request = lambda request: (
         make_error(503, "SlowDown") if request.key == key else None)
