@@ -8,11 +8,13 @@ Every server accepts the copy if they upgrade from 0.2.0 in the same restart, or
 
 **Cause.** A disk of 0.2.0 stores neither the former location nor its last written manifest, and a refill does not restore that key.
 Each member then requires only its highest recorded manifest, which is in the new target.
+For the same reason, such a disk can accept a copy that lacks only exports from the second of its newest manifest: two writers' keys have no order
+within a second. That failed `test_a_disk_without_a_stored_location_checks_the_copy` once, which now exports the missing file in a later second.
 
 **Why it is open.** No fix was built. Requiring several recorded manifests would remain a sample, and each one that the archive has lost would stop
 a correctly configured server at its upgrade, [as one did at a move](lost_written_manifest_blocks_complete_move.md). A sound check compares every record
 with the new target, which is a full scrub before the claim.
 
-**Workaround.** Stop all servers before the last copy, or copy the former target once more after every server has left it.
+**Workaround.** Finish an upgrade before a move, and stop all servers before the last copy.
 
-**Test.** The expected failures of `test_a_rolling_move_refuses_an_outdated_copy_without_the_writers_metadata`.
+**Test.** The expected failures of `test_a_rolling_move_refuses_an_outdated_copy_without_the_writers_metadata`. They race with the scrub, so they are not strict.
