@@ -154,6 +154,8 @@ those written during the work on 0.2.1 are in `tests/reproductions` of commits 9
 - [A copied directory had a reserve without blocks](bugs/sparse_copy_loses_reserve.md)
 - [A copy of the archive without its latest manifests was accepted](bugs/incomplete_archive_copy_is_accepted.md)
 - [A corrected clock withheld a request](bugs/corrected_clock_withholds_request.md)
+- [A corrected server clock admits a delayed report (open)](bugs/corrected_server_clock_admits_delayed_report.md)
+- [A corrected server clock hides the listings after a truck's snapshot (open)](bugs/corrected_server_clock_hides_snapshot.md)
 - [A damaged uncommitted tail makes the committed prefix unreadable (open)](bugs/damaged_uncommitted_tail_blocks_partial_get.md)
 - [A delayed listing replaced a later one](bugs/delayed_listing_replaces_later_one.md)
 - [A deleted log without unsent bytes never completed after a kill](bugs/committed_deleted_log_never_completes.md)
@@ -218,11 +220,14 @@ those written during the work on 0.2.1 are in `tests/reproductions` of commits 9
 - [A lost object blocked the replacement of a dead server](bugs/lost_object_blocks_replacement.md)
 - [A low priority took half of a link that a higher one had claimed](bugs/low_priority_takes_half_of_claimed_link.md)
 - [A majority of fast clocks hid later manifests from restored replicas (open)](bugs/fast_clocks_hide_manifest_from_restore.md)
+- [A manifest in both targets made a member accept an outdated copy of the archive](bugs/duplicate_manifest_hides_outdated_copy.md)
 - [A manifest in cold storage kept an intact server unready](bugs/cold_manifest_blocks_upgrade.md)
+- [A manifest that the scrub had replaced blocked a complete move](bugs/lost_written_manifest_blocks_complete_move.md)
 - [A member refused a target whose loss its peers had accepted](bugs/loss_marker_does_not_cover_former_target.md)
 - [A member that restarts while its peers use another target takes their objects for lost (open)](bugs/restart_during_move_reports_loss.md)
 - [A member with a mistyped prefix confirmed a removal that deleted nothing](bugs/remove_on_wrong_prefix_leaves_object.md)
 - [A member with a replaced disk accepted an outdated copy of the archive](bugs/empty_disk_accepts_outdated_copy.md)
+- [A member with a webhook refused a target whose loss its peers had accepted](bugs/loss_marker_does_not_cover_event_manifest.md)
 - [A member without exported files made the cluster accept a mistyped prefix](bugs/member_without_exports_admits_wrong_prefix.md)
 - [A member without exported files or a former location claimed a mistyped prefix](bugs/member_without_exports_claims_wrong_prefix.md)
 - [A merged map made a destroyed server a member again](bugs/merged_map_revives_destroyed_server.md)
@@ -234,6 +239,7 @@ those written during the work on 0.2.1 are in `tests/reproductions` of commits 9
 - [A new state uploaded files before its configuration had arrived](bugs/new_state_uploads_before_configuration.md)
 - [A newer backup passed for a restart after an older one had been restored](bugs/second_restore_denies_saved_files.md)
 - [A partition during a migration ended the handoff before its files were copied](bugs/partition_ends_handoff_without_copies.md)
+- [A paused server's old listing hides those after a truck's snapshot (open)](bugs/paused_server_hides_snapshot.md)
 - [A peer's export records exhausted the reserve before the first eviction](bugs/export_backlog_exhausts_reserve.md)
 - [A piped upload failed when it moved to another server](bugs/stdin_upload_lost_on_server_change.md)
 - [A plaintext close succeeds on a proxy's acknowledgement (open)](bugs/plaintext_close_trusts_proxy.md)
@@ -328,6 +334,7 @@ those written during the work on 0.2.1 are in `tests/reproductions` of commits 9
 - [A revoked truck saved a file through a partitioned server](bugs/revoked_truck_saves_through_partition.md)
 - [A revoked truck saved files on two replicas that were cut off](bugs/revoked_truck_saves_on_two_cut_off_replicas.md)
 - [A rolling move during uploads accepted an outdated copy of the archive](bugs/rolling_move_accepts_outdated_copy.md)
+- [A rolling move with an upgrade or a replaced disk can accept an outdated copy of the archive (open)](bugs/move_without_written_manifest_accepts_outdated_copy.md)
 - [A rolling replacement forgot silent trucks](bugs/replacement_forgets_silent_trucks.md)
 - [A rolling restart ended the uploads of streams](bugs/rolling_restart_ends_stream_uploads.md)
 - [A rotated log was deleted with unsaved bytes](bugs/rotated_log_is_deleted_with_unsaved_bytes.md)
@@ -538,6 +545,7 @@ those written during the work on 0.2.1 are in `tests/reproductions` of commits 9
 - [The listings of a truck that returned to a recent snapshot were discarded](bugs/recent_snapshot_discards_listings.md)
 - [The object check of a saved file delayed the later files of a send (open)](bugs/object_check_blocks_new_file.md)
 - [The quota omitted the padding of small commits](bugs/followed_logs_exceed_quota.md)
+- [The removal of a server of 0.2.0 can wait for itself (open)](bugs/removal_of_old_server_waits_for_itself.md)
 - [The reports of a truck that returned to a recent snapshot were discarded](bugs/recent_snapshot_discards_reports.md)
 - [The restored backup of a moved log lost the rule of its path](bugs/restored_backup_of_moved_log_loses_its_rule.md)
 - [The scrub compared only the size of an object from release 0.1](bugs/scrub_misses_altered_migrated_object.md)
@@ -582,6 +590,7 @@ those written during the work on 0.2.1 are in `tests/reproductions` of commits 9
 - [`cluster remove` accepted the holder of a skipped only copy](bugs/removal_accepts_holder_of_skipped_prefix.md)
 - [`cluster remove` accepted the last holder of bytes that two replicas had damaged](bugs/removal_accepts_holder_of_damaged_copies.md)
 - [`erase` of files from release 0.1 timed out](bugs/erasure_of_migrated_versions_times_out.md)
+- [`erase` reported a stream as erased that had kept its bytes](bugs/erase_reports_surviving_stream.md)
 - [`erase`, `remove` and `list` ignored a known loss](bugs/erase_succeeds_on_missing_directory.md)
 - [`fleet configure` accepted an empty list of servers](bugs/configuration_without_servers.md)
 - [`fleet renew` did not name a forgotten truck during a rotation](bugs/rotation_omits_forgotten_truck.md)

@@ -199,6 +199,27 @@ TEST_F(ErasureTest, RemovalOfAnOldPrefixDeletesNothingThatCommitsMeanwhile) {
   EXPECT_GT(commit_count, 0);
 }
 
+TEST_F(ErasureTest, RemovalFailsIfAnAttemptAfterTheFenceHasKeptTheBytes) {
+  int survivor_count = 0;
+  for (int step = 0; step < 100; ++step) {
+    const TestFile file = make_test_file("file", 100'000, 1, fmt::format("truck-{}", step));
+    cluster_.upload_prefix(1, file, kPrefixSize);
+    cluster_.run_for(3s);
+    const catalog::CatalogEntry entry = cluster_.list_uploads(0, {file.key.truck}).value().at(0);
+    std::optional<bool> is_removed;
+    cluster_.get_node(0).get_catalog().remove_versions(
+        make_query(entry), [&](const auto& result) { is_removed = result.has_value(); });
+    cluster_.run_for(100us * step);
+    cluster_.upload_prefix(1, file, 0);
+    cluster_.run_for(3s);
+    if (cluster_.read_file(2, file).value_or(Buffer{}).empty()) continue;
+    ++survivor_count;
+    EXPECT_FALSE(is_removed.value()) << step;
+  }
+  EXPECT_GT(survivor_count, 0);
+  EXPECT_LT(survivor_count, 100);
+}
+
 TEST_F(ErasureTest, FailedRemovalKeepsTheBytesForANewAttempt) {
   const upload::Ordinal ordinal = cluster_.take_ordinal();
   cluster_.upload_prefix(0, file_, kPrefixSize, ordinal);

@@ -19,7 +19,10 @@ class Removal : public std::enable_shared_from_this<Removal> {
   Removal(Context& context, catalog::RemoveQuery query, Callback<catalog::RemoveResult> callback)
       : context_(context), query_(std::move(query)), callback_(std::move(callback)) {}
 
-  void read_versions() {
+  void read_versions() { list_matches(&Removal::handle_versions); }
+
+ private:
+  void list_matches(void (Removal::*handle_page)(Expected<VersionPage>)) {
     const auto select_goal = [filter = query_.filter](const VersionKey& key,
                                                       const UploadState& state) {
       return filter.matches(catalog::make_catalog_entry(key, state, 0))
@@ -27,10 +30,9 @@ class Removal : public std::enable_shared_from_this<Removal> {
                  : std::nullopt;
     };
     list_versions(context_, query_.filter.truck, query_.filter.name, select_goal,
-                  std::bind_front(&Removal::handle_versions, shared_from_this()));
+                  std::bind_front(handle_page, shared_from_this()));
   }
 
- private:
   void handle_versions(Expected<VersionPage> page) {
     if (!page) return callback_(make_unexpected(page.error()));
     versions_ = std::move(page->versions);
@@ -111,7 +113,10 @@ class Removal : public std::enable_shared_from_this<Removal> {
   }
 
   void delete_objects(std::size_t index) {
-    if (index == versions_.size()) return callback_(std::move(result_));
+    if (index == versions_.size()) {
+      if (fences_.empty()) return callback_(std::move(result_));
+      return list_matches(&Removal::report_fenced_removal);
+    }
     if (context_.archive == nullptr) {
       for (const storage::ExportRecord& object : versions_[index].committed.state.exports) {
         if (object.status != storage::ObjectStatus::kDeleted)
@@ -127,6 +132,18 @@ class Removal : public std::enable_shared_from_this<Removal> {
           std::ranges::copy(*kept_keys, std::back_inserter(self->result_.kept_keys));
           self->delete_objects(index + 1);
         }));
+  }
+
+  // An attempt that opened between the last read and the tombstone has kept the bytes.
+  void report_fenced_removal(Expected<VersionPage> page) {
+    if (!page) return callback_(make_unexpected(page.error()));
+    for (const ListedVersion& version : page->versions) {
+      if (!version.committed.state.is_live()) continue;
+      std::erase_if(versions_, [&](const ListedVersion& own) { return own.key == version.key; });
+    }
+    if (!versions_.empty()) return callback_(std::move(result_));
+    callback_(make_error(ErrorCause::kNotFound, "{} was opened again during its removal",
+                         describe_filter(query_.filter)));
   }
 
   Context& context_;

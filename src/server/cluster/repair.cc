@@ -108,7 +108,7 @@ std::string RepairQueue::describe_failure() const {
       if (const std::optional<ServerId> peer = find_outdated_peer(context_)) {
         failure += fmt::format(
             "; it skips no unreadable bytes until {}, of release 0.2.0, is upgraded, "
-            "or removed and stopped",
+            "or removed and stopped if it is already drained",
             context_.get_server_name(*peer));
       }
       return failure;
