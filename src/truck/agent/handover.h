@@ -18,8 +18,6 @@ struct OpenLog {
   std::set<std::string> link_paths;
   std::uint64_t committed_bytes = 0;
   bool is_waiting = false;  // After a write below its sent length.
-  // Queued files that are named like its rotated copy, and are neither expendable nor on request.
-  std::vector<std::string> copy_paths;
 };
 
 struct Handover {

@@ -2,8 +2,6 @@
 
 #include <spdlog/spdlog.h>
 
-#include <ranges>
-
 #include "truck/agent/backup_path.h"
 #include "truck/agent/queue_status.h"
 #include "truck/agent/spool_path.h"
@@ -46,22 +44,6 @@ bool is_same_entry(const Backlog::Entry& entry, const FileStat& stat) {
     return is_same_file(stat, entry.file.stat);
   }
   return stat == entry.file.stat;
-}
-
-// The queued files whose paths extend `log_name`; see OpenLog::copy_paths.
-std::vector<std::string> list_copy_paths(const Backlog& backlog, const std::string& log_name) {
-  constexpr std::size_t kMaxCopyCount = 32;
-  std::vector<std::string> paths;
-  const Backlog::Entries& entries = backlog.get_entries();
-  for (const auto& [path, entry] :
-       std::ranges::subrange(entries.upper_bound(log_name), entries.end()) |
-           std::views::take(kMaxCopyCount)) {
-    if (!path.starts_with(log_name)) break;
-    const QueuedFile& file = entry.file;
-    if (!file.is_temporary && !file.rule->is_expendable && !file.rule->is_on_request)
-      paths.push_back(path);
-  }
-  return paths;
 }
 
 }  // namespace
@@ -143,10 +125,7 @@ std::uint64_t Pipeline::count_unsent_metered_bytes() const {
 std::vector<OpenLog> Pipeline::list_open_logs() const {
   std::vector<OpenLog> logs;
   for (const Transfer* transfer : dispatcher_.list_transfers()) {
-    std::optional<OpenLog> log = transfer->make_open_log();
-    if (!log) continue;
-    log->copy_paths = list_copy_paths(backlog_, log->name);
-    logs.push_back(std::move(*log));
+    if (std::optional<OpenLog> log = transfer->make_open_log()) logs.push_back(std::move(*log));
   }
   return logs;
 }

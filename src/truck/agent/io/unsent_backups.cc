@@ -38,31 +38,15 @@ bool has_copied_bytes(SpoolFile& log, const FileDescriptor& copy, std::uint64_t 
          log.read(end_offset - size, actual) == size && actual == expected;
 }
 
-// Whether `file` has the last bytes of `copy`, apart from a header, and these are not all zeros.
-bool has_distinctive_bytes(SpoolFile& file, const FileDescriptor& copy, std::uint64_t start_offset,
-                           std::uint64_t end_offset) {
-  Buffer bytes(std::min(end_offset - std::max(start_offset, end_offset / 2), kComparedSize));
-  return has_copied_bytes(file, copy, start_offset, end_offset, end_offset / 2) &&
-         file.read(end_offset - bytes.size(), bytes) == bytes.size() && find_nonzero_end(bytes) > 0;
-}
-
-// Whether a truncation can have left the zeros of `log` in [start_offset, end_offset). A short
-// range may lie within one block, and FAT has no holes.
-bool may_be_hole(const SpoolFile& log, std::uint64_t start_offset, std::uint64_t end_offset) {
-  return end_offset - start_offset < kComparedSize || !log.get_traits().has_persistent_inode ||
-         std::cmp_less(::lseek(log.get_descriptor(), static_cast<off_t>(start_offset), SEEK_HOLE),
-                       end_offset);
-}
-
 // Whether `log` has only zeros for the last bytes in [min_offset, end_offset), unlike `copy`, which
-// holds its bytes from `start_offset` on. Zeros that a writer has evidently written do not count.
+// holds its bytes from `start_offset` on.
 bool is_zeroed(SpoolFile& log, const FileDescriptor& copy, std::uint64_t start_offset,
                std::uint64_t min_offset, std::uint64_t end_offset) {
   Buffer bytes(std::min(end_offset - min_offset, kComparedSize));
   const std::uint64_t offset = end_offset - bytes.size();
   return log.read(offset, bytes) == bytes.size() && find_nonzero_end(bytes) == 0 &&
          upload::read_at(copy, offset - start_offset, bytes, "") == bytes.size() &&
-         find_nonzero_end(bytes) > 0 && may_be_hole(log, min_offset, end_offset);
+         find_nonzero_end(bytes) > 0;
 }
 
 // A truncation leaves such a hole if the writer lacks O_APPEND.
@@ -117,9 +101,8 @@ void UnsentBackups::update_backups(TimePoint now, LogSnapshot snapshot,
   for (const bool is_rotated : {false, true}) {
     for (const OpenLog& log : is_rotated ? snapshot.rotated_logs : snapshot.logs) {
       Backup& backup = backups_[log.record_number.value()];
-      if (!has_lost_bytes(log, backup, /*compares_bytes=*/is_rotated)) continue;
-      if (has_queued_copy(log, backup)) remove_backup(backup);
-      retire_backup(log.name, /*is_truncated=*/true, backup, min_free_bytes);
+      if (has_lost_bytes(log, backup, /*compares_bytes=*/is_rotated))
+        retire_backup(log.name, /*is_truncated=*/true, backup, min_free_bytes);
     }
   }
   for (const auto& [number, offset] : snapshot.committed_offsets)
@@ -235,16 +218,6 @@ bool UnsentBackups::has_lost_bytes(const OpenLog& log, const Backup& backup, boo
           !std::ranges::equal(expected, actual, [](auto copied, auto present) {
             return copied == 0 || copied == present;
           }));
-}
-
-// Only a log that has waited cannot leave its record to its copy.
-bool UnsentBackups::has_queued_copy(const OpenLog& log, const Backup& backup) const {
-  if (!backup.may_keep_record) return false;
-  const FileDescriptor copy(::open(backup.path.c_str(), O_RDONLY | O_CLOEXEC));
-  return std::ranges::any_of(log.copy_paths, [&](const std::string& path) {
-    const auto file = make_unwatched_spool(spool_directory_)->open_file(path);
-    return file && has_distinctive_bytes(**file, copy, backup.start_offset, backup.end_offset);
-  });
 }
 
 void UnsentBackups::retire_backup(const std::string& log_name, bool is_truncated, Backup& backup,

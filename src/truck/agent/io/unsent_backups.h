@@ -60,7 +60,6 @@ class UnsentBackups {
   // The log is shorter than its backup. Or it has other bytes in the backup's middle, if
   // `compares_bytes`, and otherwise zeros for the backup's end.
   static bool has_lost_bytes(const OpenLog& log, const Backup& backup, bool compares_bytes);
-  [[nodiscard]] bool has_queued_copy(const OpenLog& log, const Backup& backup) const;
   // Publishes the backup, and resets it.
   void retire_backup(const std::string& log_name, bool is_truncated, Backup& backup,
                      std::uint64_t min_free_bytes);

@@ -153,32 +153,30 @@ TEST_F(UnsentBackupsTest, LogThatNeverWaitedKeepsItsBackupUntilItLosesItsRecord)
   EXPECT_THAT(lose_first_record(), ElementsAre(" unsent"));
 }
 
-TEST_F(UnsentBackupsTest, QueuedCopyReplacesTheBackupOfAWaitingLogOnlyIfItHasTheBytes) {
-  add_log("video.log", "sent frames", 4);
-  for (OpenLog& log : snapshot_.logs) {
-    log.is_waiting = true;
-    log.copy_paths = {log.name + ".1.log"};
-    spool_.write_file(log.copy_paths[0], "head unsent more");
-  }
+// The copy may be deleted before it is saved.
+TEST_F(UnsentBackupsTest, WaitingLogPublishesItsBackupDespiteACopyInTheSpool) {
+  snapshot_.logs[0].is_waiting = true;
+  spool_.write_file("engine.log.1.log", "head unsent more");
   update_backups();
-  for (const OpenLog& log : snapshot_.logs)
-    spool_.write_file(log.name, "head" + std::string(12, '\0'));
+  spool_.write_file("engine.log", "head" + std::string(12, '\0'));
   update_backups();
-  EXPECT_THAT(read_files(spool_.directory), ElementsAre(" frames"));
+  EXPECT_THAT(read_files(spool_.directory), ElementsAre(" unsent"));
 }
 
-TEST_F(UnsentBackupsTest, LargeLogPublishesItsBackupForAHoleButNotForWrittenZeros) {
+// After fallocate(), SEEK_HOLE may not report the hole that a truncation left.
+TEST_F(UnsentBackupsTest, LargeLogPublishesItsBackupForZerosWithOrWithoutAHole) {
   constexpr std::size_t kSize = 256 * kKibibyte;
-  for (const std::string name : {"database.log", "video.log"}) {
+  for (const std::string name : {"allocated.log", "sparse.log"}) {
     add_log(name, std::string(kSize, name[0]), 0);
     snapshot_.logs.back().is_waiting = true;
   }
   for (int count = 0; count < 20; ++count) update_backups();
-  spool_.overwrite_start("database.log", std::string(kSize, '\0'));
-  resize_file(spool_.directory / "video.log", 0);
-  resize_file(spool_.directory / "video.log", kSize);
+  spool_.overwrite_start("allocated.log", std::string(kSize, '\0'));
+  resize_file(spool_.directory / "sparse.log", 0);
+  resize_file(spool_.directory / "sparse.log", kSize);
   update_backups();
-  EXPECT_TRUE(read_files(spool_.directory) == std::vector{std::string(kSize, 'v')});
+  const std::vector expected{std::string(kSize, 'a'), std::string(kSize, 's')};
+  EXPECT_TRUE(std::ranges::is_permutation(read_files(spool_.directory), expected));
 }
 
 TEST_F(UnsentBackupsTest, UpdatedHeaderDoesNotStopTheExtensionOfASmallBackup) {
