@@ -261,6 +261,7 @@ those written during the work on 0.2.1 are in `tests/reproductions` of commits 9
 - [A progressing stream failed after its link slowed](bugs/stream_fails_when_link_slows.md)
 - [A protected log was deleted as expendable](bugs/protected_log_is_deleted_as_expendable.md)
 - [A protected log's copy in another directory was deleted](bugs/olddir_copy_is_deleted_as_expendable.md)
+- [A queued copy removed the backup of a waiting log, and was then deleted](bugs/deleted_copy_loses_waiting_log.md)
 - [A quota stayed exhausted after a suspend into the next month](bugs/suspend_keeps_quota_exhausted.md)
 - [A read of a lost object gave up on a replica that was running](bugs/read_gives_up_on_returning_replica.md)
 - [A read-back that timed out counted as a success](bugs/long_read_back_confirms_damage.md)
@@ -275,6 +276,7 @@ those written during the work on 0.2.1 are in `tests/reproductions` of commits 9
 - [A recovered server shed connections in the fleet benchmark (open)](bugs/unexplained_fleet_measurements.md)
 - [A refused log blocked all later logs of its name](bugs/refused_log_blocks_later_logs.md)
 - [A reload discarded the unsent bytes of a deleted log](bugs/reload_loses_rotated_log.md)
+- [A reload during a header update fails the request for an intact log (open)](bugs/reload_fails_request_for_intact_log.md)
 - [A removal deleted an object that two clusters shared under release 0.1](bugs/remove_deletes_migrated_object_of_other_cluster.md)
 - [A removal deleted the prefix of another name](bugs/remove_deletes_prefix_of_other_name.md)
 - [A removal during the scrub counted as a loss](bugs/removal_raises_lost_object_alert.md)
@@ -302,6 +304,7 @@ those written during the work on 0.2.1 are in `tests/reproductions` of commits 9
 - [A request answered "no match" for an unreadable directory](bugs/request_ignores_unreadable_directory.md)
 - [A request counted the next generation of a regrown log (open with equal first bytes)](bugs/request_reports_lost_log_as_saved.md)
 - [A request dropped an open recording](bugs/request_drops_open_recording.md)
+- [A request fails although a compressed copy of its log is saved (open)](bugs/request_fails_despite_compressed_copy.md)
 - [A request for a growing log never ended](bugs/request_for_growing_log_never_ends.md)
 - [A request missed a log after copytruncate](bugs/request_misses_log_after_copytruncate.md)
 - [A request succeeded without a log's last lines](bugs/request_misses_last_log_lines.md)
@@ -390,6 +393,7 @@ those written during the work on 0.2.1 are in `tests/reproductions` of commits 9
 - [A truck ignored a confirmed configuration, so `fleet status` did not show it](bugs/confirmed_configuration_is_not_shown.md)
 - [A truck with newer credentials reported an old certificate order as rejected](bugs/superseded_certificate_order_stays_rejected.md)
 - [A truck's quota refused repair and handoff copies](bugs/truck_at_quota_blocks_drain.md)
+- [A truncation without a visible hole discarded the backup](bugs/cached_preallocation_discards_backup.md)
 - [A valid configuration was rolled back on a long link beside dead links](bugs/long_rtt_with_dead_links_rolls_back_configuration.md)
 - [A very short NAT timeout delays orders on a metered link (open)](bugs/short_nat_timeout_delays_orders.md)
 - [A write stayed blocked after a reset](bugs/plaintext_write_hangs_after_reset.md)
@@ -401,6 +405,7 @@ those written during the work on 0.2.1 are in `tests/reproductions` of commits 9
 - [After a power loss, an empty file became the latest version](bugs/power_loss_makes_empty_file_latest.md)
 - [After a reload, a hard link was saved under its log's name](bugs/reload_saves_hard_link_under_log_name.md)
 - [After a reset, the pool discarded the handshake that was about to replace the connection](bugs/reset_discards_the_replacement.md)
+- [After a restart, a backup is published despite a copy in the spool (open)](bugs/restart_publishes_backup_despite_copy.md)
 - [After a restart, a numbered log continued another](bugs/numbered_log_takes_other_name_after_restart.md)
 - [After a restart, a request covered a later file](bugs/request_counts_later_file_after_restart.md)
 - [After a restart, a suffixed log continued another](bugs/suffixed_log_takes_other_name.md)
@@ -582,7 +587,7 @@ those written during the work on 0.2.1 are in `tests/reproductions` of commits 9
 - [Without a majority of correct clocks, files get a wrong date (open)](bugs/clocks_without_majority_misdate_files.md)
 - [Without a quota, one truck could stop all others](bugs/one_truck_fills_a_disk.md)
 - [Wrong clocks and changes of reset_day reset a quota](bugs/quota_resets_with_slow_clock.md)
-- [Zeros in a log published a needless backup (open for some copies)](bugs/zeros_publish_needless_backup.md)
+- [Zeros in a log publish a needless backup (open for logs that are updated in place)](bugs/zeros_publish_needless_backup.md)
 - [`add` directly after `drain` was refused for lack of space](bugs/add_after_drain_lacks_space.md)
 - [`agent --once` abandoned a growing log that had left the spool](bugs/once_abandons_growing_log_outside_spool.md)
 - [`agent --once` did not exit while a followed log grew](bugs/once_never_exits_with_growing_log.md)

@@ -9,7 +9,8 @@ old size. `request --wait` exited 0 with 112 of 600 kB on the server. 0.2.0 has 
 
 **Fix:** If the second half of a log's first KiB has changed while no poll watched it, each request that had read the log's size treats it as truncated.
 
-**Cost:** A header that is updated that far during a stop fails such a request, although the log is intact.
+**Cost:** A header that is updated that far during a stop [or a reload](reload_fails_request_for_intact_log.md) fails such a request, although
+the log is intact. So does [a compressed copy](request_fails_despite_compressed_copy.md).
 
 **Why the rest stays open:** The record has only the first KiB and a hash of the sent bytes. With those 512 bytes unchanged, a regrown log
 looks like one that was updated in place, and counting both would fail the requests for intact recordings. A request that had not yet stored

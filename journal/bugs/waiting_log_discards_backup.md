@@ -8,7 +8,7 @@
 **Cause:** The log regained its size and its header before the next poll, and kept its record. Only a shorter log published its backup.
 
 **Fix:** A log at its name also publishes its backup if the second half of that, or its last 64 KiB, has become zeros in the log.
-That [published needless backups](zeros_publish_needless_backup.md), and now has further conditions.
+That [can publish a needless backup](zeros_publish_needless_backup.md), so it applies only to a log that has waited, or to a backup of an earlier run.
 
 **Rejected:** Publishing on any difference would upload a database again every few seconds.
 

@@ -2,7 +2,7 @@
 
 Steps: the link is up. The writer of engine.log updates a header after each write, so it lacks
 O_APPEND. The log grows to 2 MB, and logrotate rotates it (copytruncate, with the copy in the
-spool). The copy is in an olddir. The writer continues.
+spool). The writer continues.
 Expected: the copy is saved, and no .truncated file exists.
 Actual: the backup is uploaded too. Control: the header is never updated.
 """
@@ -28,9 +28,8 @@ log = open("spool/engine.log", "wb", buffering=0)
 write_records(1, 5000)
 harness.require_condition(lambda: harness.get_committed_bytes() == 5000, "the first commit")
 write_records(100, 20_000)
-os.mkdir("spool/old")
-harness.run_logrotate([log.name], "copytruncate", "olddir " + os.path.abspath("spool/old"))
-copy = Path("spool/old/engine.log.1").read_bytes()
+harness.run_logrotate([log.name], "copytruncate")
+copy = Path("spool/engine.log.1").read_bytes()
 write_records(120, 100)
 harness.require_condition(lambda: harness.is_saved(copy), "the copy")
 uploads = [(upload["name"], upload["committed_offset"]) for upload in harness.list_uploads()]
