@@ -222,7 +222,7 @@ those written during the work on 0.2.1 are in `tests/reproductions` of commits 9
 - [A majority of fast clocks hid later manifests from restored replicas (open)](bugs/fast_clocks_hide_manifest_from_restore.md)
 - [A manifest in both targets made a member accept an outdated copy of the archive](bugs/duplicate_manifest_hides_outdated_copy.md)
 - [A manifest in cold storage kept an intact server unready](bugs/cold_manifest_blocks_upgrade.md)
-- [A manifest that the scrub had replaced blocked a complete move](bugs/lost_written_manifest_blocks_complete_move.md)
+- [A manifest that the scrub had replaced blocks a complete move (open)](bugs/lost_written_manifest_blocks_complete_move.md)
 - [A member refused a target whose loss its peers had accepted](bugs/loss_marker_does_not_cover_former_target.md)
 - [A member that restarts while its peers use another target takes their objects for lost (open)](bugs/restart_during_move_reports_loss.md)
 - [A member with a mistyped prefix confirmed a removal that deleted nothing](bugs/remove_on_wrong_prefix_leaves_object.md)
@@ -279,6 +279,7 @@ those written during the work on 0.2.1 are in `tests/reproductions` of commits 9
 - [A reload during a header update fails the request for an intact log (open)](bugs/reload_fails_request_for_intact_log.md)
 - [A removal deleted an object that two clusters shared under release 0.1](bugs/remove_deletes_migrated_object_of_other_cluster.md)
 - [A removal deleted the prefix of another name](bugs/remove_deletes_prefix_of_other_name.md)
+- [A removal during a rolling move let every server accept an outdated copy](bugs/remove_during_move_loses_file.md)
 - [A removal during the scrub counted as a loss](bugs/removal_raises_lost_object_alert.md)
 - [A removal kept the checksum list of an interrupted export](bugs/removal_keeps_checksum_list.md)
 - [A removal left a noncurrent object while versioning was suspended](bugs/remove_leaves_version_in_suspended_bucket.md)

@@ -326,6 +326,17 @@ def test_an_accepted_loss_covers_the_manifest_of_an_event(testbed):
     assert move_to_copy(tier, stub, server)
 
 
+def test_a_member_requires_its_manifest_of_a_version_that_it_does_not_store(testbed):
+    former_stub, stub = S3Stub(testbed), S3Stub(testbed)
+    tier, server, _ = export_first_file(testbed, make_prefix_config(former_stub, "old"))
+    copy_archive(stub, former_stub)
+    assert remove_file(server, write_files(testbed, {"first": 1000})).returncode == 0
+    assert not move_to_copy(tier, stub, server)
+    copy_archive(stub, former_stub)
+    wait_until(lambda: has_accepted_target(server), "the claim of the complete copy")
+
+
+@pytest.mark.xfail(strict=True, reason="journal/bugs/lost_written_manifest_blocks_complete_move.md")
 def test_a_manifest_that_the_scrub_has_replaced_does_not_block_a_move(testbed):
     former_stub, stub = S3Stub(testbed), S3Stub(testbed)
     tier = IngestTier(testbed, make_prefix_config(former_stub, "old", 'scrub_interval = "3s"'), 3)

@@ -1,4 +1,4 @@
-# A manifest that the scrub had replaced blocked a complete move
+# A manifest that the scrub had replaced blocks a complete move (open)
 
 **Found by.** Independent test of [the fix for a move to another service](move_to_other_service_accepts_outdated_copy.md), which introduced it.
 
@@ -6,8 +6,6 @@
 
 **Cause.** That member required the last manifest that it had written. The restore had lost it, and another replica had written the replacement under a new key.
 
-**Fix.** The manifest is required only while one of the member's records references it.
+**Failed attempt.** Requiring the manifest only while one of the member's records references it (b1a732f) [accepted an outdated copy](remove_during_move_loses_file.md), and was undone.
 
-**Cost.** The member checks only its highest recorded manifest if that version has a later manifest, or if it is no replica of the version, as after a `remove` through it.
-
-**Test.** `test_a_manifest_that_the_scrub_has_replaced_does_not_block_a_move`, which failed without the fix.
+**Test.** The expected failure of `test_a_manifest_that_the_scrub_has_replaced_does_not_block_a_move`.

@@ -24,8 +24,7 @@ class NewestManifestSearch final : public Operation<NewestManifests> {
       : Operation(std::move(callback)),
         context_(context),
         scope_(scope),
-        layout_(get_layout(context)),
-        written_key_(to_string_view(context.store.get_metadata(kWrittenManifestKey))) {}
+        layout_(get_layout(context)) {}
 
   void start() { scan_records(std::nullopt); }
 
@@ -47,7 +46,6 @@ class NewestManifestSearch final : public Operation<NewestManifests> {
     const storage::ExportRecord* object = state.find_object();
     if (scope_ == RecordScope::kWithObject && object == nullptr) return;
     std::string key = make_manifest_key(layout_, state.manifest->sequence, state.manifest->sha256);
-    is_written_key_recorded_ |= key == written_key_;
     if (key <= manifests_.recorded_key) return;
     manifests_.recorded_key = std::move(key);
     if (scope_ == RecordScope::kWithObject) manifests_.object_key = object->key;
@@ -83,8 +81,11 @@ class NewestManifestSearch final : public Operation<NewestManifests> {
   }
 
   void finish_search() {
-    if (manifests_.former_keys.empty() && scope_ == RecordScope::kAll && is_written_key_recorded_) {
-      manifests_.former_keys = {written_key_};
+    const Buffer value = context_.store.get_metadata(kWrittenManifestKey);
+    const std::string written_key(to_string_view(value));
+    if (manifests_.former_keys.empty() && scope_ == RecordScope::kAll &&
+        written_key.starts_with(layout_.get_manifest_prefix())) {
+      manifests_.former_keys = {written_key};
     }
     finish(manifests_);
   }
@@ -92,8 +93,6 @@ class NewestManifestSearch final : public Operation<NewestManifests> {
   Context& context_;
   RecordScope scope_;
   KeyLayout layout_;
-  std::string written_key_;
-  bool is_written_key_recorded_ = false;
   NewestManifests manifests_;
   std::deque<std::string> range_keys_;
   std::uint64_t start_sequence_ = 0;

@@ -13,8 +13,7 @@ struct NewestManifests {
   std::string object_key;    // With RecordScope::kWithObject, the object of that record.
   // The highest ones in Context::former_target, ascending. During a rolling move, `recorded_key`
   // may have been written to the new target, and two members may write the same key to both.
-  // If the former target is unreadable, this is the last one that this server has written,
-  // provided that a local record names it: the scrub replaces no other after a loss.
+  // If the former target is unreadable, this is the last one that this server has written.
   std::deque<std::string> former_keys;
 };
 
