@@ -119,7 +119,7 @@ One file per design decision or [bug](#bugs), with its options, measurements and
 ## Bugs
 
 The README's [known issues](../README.md#known-issues) are those that are open. `AREA/NAME.py` names the script that first showed a bug;
-those written during the work on 0.2.1 are in `tests/reproductions` of commits 95bdbb5, 631daf0, f662aa4 and 0467682. RS and RT numbers are rows of the audit of 0.2.0.
+those written during the work on 0.2.1 are in `tests/reproductions` of commits 95bdbb5, 631daf0, f662aa4, 0467682 and d4579c7. RS and RT numbers are rows of the audit of 0.2.0.
 
 - [--once never completed a log behind an open one](bugs/once_never_completes_log_behind_open_log.md)
 - [256 undelivered events block a further completion (open)](bugs/undelivered_events_block_completion.md)

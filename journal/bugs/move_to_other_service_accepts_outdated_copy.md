@@ -18,3 +18,5 @@ Other members may accept the copy; [they answer 75](restart_during_move_reports_
 
 **Test.** `test_a_move_from_a_directory_to_s3_refuses_an_outdated_copy` and `test_a_rolling_move_to_another_endpoint_refuses_an_outdated_copy`,
 which failed without the fix.
+
+**Also shown by** `archive/rolling_move_to_other_service_loses_file.py`.

@@ -18,3 +18,5 @@ with the new target, which is a full scrub before the claim.
 **Workaround.** Finish an upgrade before a move, and stop all servers before the last copy.
 
 **Test.** The expected failures of `test_a_rolling_move_refuses_an_outdated_copy_without_the_writers_metadata`. They race with the scrub, so they are not strict.
+
+**Also shown by** `archive/move_with_upgrade_loses_file.py`, `archive/replaced_writer_lets_move_lose_file.py`.

@@ -17,3 +17,5 @@ if its size fits above `min_free_space` and the margin.
 `min_free_space` and the margin still waits until the operator provides it; [`agent status` counts it](waiting_backup_is_delayed_and_invisible.md).
 
 **Test:** `test_backup_that_fits_nowhere_twice_waits_until_uploads_keep_up`, which fails without the fix.
+
+**Also shown by** `clients/truncated_backup_never_restored.py`.

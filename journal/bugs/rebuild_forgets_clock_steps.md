@@ -14,3 +14,5 @@ for a whole retention period after every rebuild, so it was not kept.
 A fix must export the steps as new objects below `.haul/`, and merge them into the documents before `erase` answers. That was not built.
 
 **Test.** `tests/known_issues/core/rebuild_forgets_clock_steps.py`, an expected failure.
+
+**Also shown by** `operations/clock_step_erases_files_without_history.py`.

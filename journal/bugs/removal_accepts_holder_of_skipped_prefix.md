@@ -21,3 +21,5 @@ was replaced, so its removal then needs `--lost`, or the file must be sent again
 **Test.** `test_remove_is_refused_while_the_server_has_a_skipped_only_copy`, and in `LastCopyOfTailTest`: `RemovalIsRefusedUntilTheHolderHasSuppliedTheTail`,
 `SendingTheFileAgainPermitsTheRemovalOfTheHolder`, `RemovingTheFilePermitsTheRemovalOfTheHolder` and `TailSurvivesTheRemovalOfAHolderWhoseDiskRecovers`.
 The first and the last were seen to fail without the fix. `SequentialRemovalTest` covers the second case.
+
+**Also shown by** `core/sequential_removals_leave_every_copy.py`.

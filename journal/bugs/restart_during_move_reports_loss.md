@@ -19,3 +19,5 @@ member asks the others whether their targets have the object; release 0.2.0 coul
 
 **Test.** `test_a_moved_member_denies_no_file_after_a_second_restart`, which failed without the fix, and the expected failure of
 `test_an_unmoved_member_denies_no_file_after_a_restart`.
+
+**Also shown by** `archive/fast_clock_disables_split_archive_check.py`.

@@ -19,3 +19,5 @@ The same evidence describes a delayed message, which is the more common case.
 **Test.** The snapshot tests of `tests/test_fleet_report_order.py` failed without the fix; also `TruckRegistryTest`. The case of
 `test_replica_restores_nothing_from_before_a_snapshot_of_the_same_boot` that rewinds both clocks is an expected failure,
 as is `test_listings_continue_after_a_delayed_one_from_before_a_snapshot`.
+
+**Also shown by** `operations/snapshot_of_earlier_boot_freezes_reports.py`, `operations/snapshot_restores_old_report_and_listing.py`.

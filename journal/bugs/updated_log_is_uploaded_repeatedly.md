@@ -17,3 +17,5 @@ of a log above 1 KiB disables the detection for that wait, and each restart take
 
 **Test:** `FollowTest.SmallLogWhoseHeaderChangesWithEachWriteWaitsUntilItIsClosed` and `LargeLogThatIsUpdatedEverywhereWaitsUntilItIsClosed`,
 which fail without the fix.
+
+**Also shown by** `agent/header_update_prevents_backup.py`, `agent/header_update_restarts_upload_at_each_poll.py`, `agent/request_reports_intact_log_as_lost.py`.

@@ -14,3 +14,5 @@ and the fleet's reports do not show it.
 
 **Test:** `test_open_recording_does_not_delay_a_waiting_backup` and `test_status_counts_a_backup_until_the_spool_has_space_for_it`,
 which fail without the fix.
+
+**Also shown by** `agent/open_recording_blocks_waiting_backup.py`.

@@ -27,3 +27,5 @@ Written zeros cannot be told from a truncation with a later allocation. A duplic
 
 **Test:** `UnsentBackupsTest.LogThatNeverWaitedKeepsItsBackupUntilItLosesItsRecord` fails without the fix. In `tests/known_issues/agent`,
 `header_log_with_copy_is_uploaded_twice.py` and `cleared_database_is_uploaded_repeatedly.py` are expected failures.
+
+**Also shown by** `agent/copy_in_spool_publishes_backup.py`.
