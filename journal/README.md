@@ -119,7 +119,7 @@ One file per design decision or [bug](#bugs), with its options, measurements and
 ## Bugs
 
 The README's [known issues](../README.md#known-issues) are those that are open. `AREA/NAME.py` names the script that first showed a bug;
-those written during the work on 0.2.1 are in `tests/reproductions` of commits 95bdbb5, 631daf0, f662aa4, 0467682 and d4579c7. RS and RT numbers are rows of the audit of 0.2.0.
+those written during the work on 0.2.1 are in `tests/reproductions` of commits 95bdbb5, 631daf0, f662aa4, 0467682, d4579c7 and b58f93d. RS and RT numbers are rows of the audit of 0.2.0.
 
 - [--once never completed a log behind an open one](bugs/once_never_completes_log_behind_open_log.md)
 - [256 undelivered events block a further completion (open)](bugs/undelivered_events_block_completion.md)
@@ -595,6 +595,7 @@ those written during the work on 0.2.1 are in `tests/reproductions` of commits 9
 - [`ca_file` kept the system's certificates](bugs/ca_file_keeps_system_certificates.md)
 - [`cluster remove` accepted the holder of a skipped only copy](bugs/removal_accepts_holder_of_skipped_prefix.md)
 - [`cluster remove` accepted the last holder of bytes that two replicas had damaged](bugs/removal_accepts_holder_of_damaged_copies.md)
+- [`erase` can omit a stream that it has erased (open)](bugs/erase_omits_erased_stream.md)
 - [`erase` of files from release 0.1 timed out](bugs/erasure_of_migrated_versions_times_out.md)
 - [`erase` reported a stream as erased that had kept its bytes](bugs/erase_reports_surviving_stream.md)
 - [`erase`, `remove` and `list` ignored a known loss](bugs/erase_succeeds_on_missing_directory.md)

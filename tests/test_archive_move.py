@@ -336,7 +336,8 @@ def test_a_member_requires_its_manifest_of_a_version_that_it_does_not_store(test
     wait_until(lambda: has_accepted_target(server), "the claim of the complete copy")
 
 
-@pytest.mark.xfail(strict=True, reason="journal/bugs/lost_written_manifest_blocks_complete_move.md")
+@pytest.mark.xfail(raises=TimeoutError, strict=True,
+                   reason="journal/bugs/lost_written_manifest_blocks_complete_move.md")
 def test_a_manifest_that_the_scrub_has_replaced_does_not_block_a_move(testbed):
     former_stub, stub = S3Stub(testbed), S3Stub(testbed)
     tier = IngestTier(testbed, make_prefix_config(former_stub, "old", 'scrub_interval = "3s"'), 3)

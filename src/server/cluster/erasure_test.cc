@@ -1,4 +1,5 @@
 // What `haul erase` needs: ages, conditional removals, and a list of all that may hold bytes.
+#include <gtest/gtest-spi.h>
 #include <gtest/gtest.h>
 
 #include "server/cluster/testing/test_cluster.h"
@@ -201,6 +202,7 @@ TEST_F(ErasureTest, RemovalOfAnOldPrefixDeletesNothingThatCommitsMeanwhile) {
 
 TEST_F(ErasureTest, RemovalFailsIfAnAttemptAfterTheFenceHasKeptTheBytes) {
   int survivor_count = 0;
+  int unreported_count = 0;
   for (int step = 0; step < 100; ++step) {
     const TestFile file = make_test_file("file", 100'000, 1, fmt::format("truck-{}", step));
     cluster_.upload_prefix(1, file, kPrefixSize);
@@ -212,12 +214,17 @@ TEST_F(ErasureTest, RemovalFailsIfAnAttemptAfterTheFenceHasKeptTheBytes) {
     cluster_.run_for(100us * step);
     cluster_.upload_prefix(1, file, 0);
     cluster_.run_for(3s);
-    if (cluster_.read_file(2, file).value_or(Buffer{}).empty()) continue;
+    if (cluster_.read_file(2, file).value_or(Buffer{}).empty()) {
+      unreported_count += is_removed.value() ? 0 : 1;
+      continue;
+    }
     ++survivor_count;
     EXPECT_FALSE(is_removed.value()) << step;
   }
   EXPECT_GT(survivor_count, 0);
   EXPECT_LT(survivor_count, 100);
+  // An expected failure: journal/bugs/erase_omits_erased_stream.md.
+  EXPECT_NONFATAL_FAILURE(EXPECT_EQ(unreported_count, 0), "unreported_count");
 }
 
 TEST_F(ErasureTest, FailedRemovalKeepsTheBytesForANewAttempt) {
