@@ -456,6 +456,7 @@ those written during the work on 0.2.1 are in `tests/reproductions` of commits 9
 - [An upload whose prefix was evicted resumed at offset 0](bugs/evicted_prefix_resumes_at_zero.md)
 - [Any cluster replaced a damaged owner object](bugs/damaged_owner_object_changes_owner.md)
 - [Any new connection of a truck admitted its delayed listing](bugs/handshake_admits_delayed_listing.md)
+- [At the peak of the receive memory, another truck's upload is slow (open)](bugs/receive_memory_peak_slows_other_truck.md)
 - [Backups from before a handoff hid exported files](bugs/backups_before_handoff_hide_files.md)
 - [Backups in the state directory outlived their saved log](bugs/obsolete_overflow_backup_deletes_unsaved_files.md)
 - [Backups of truncated logs fill the spool](bugs/truncated_backups_fill_spool.md)

@@ -9,7 +9,7 @@ A first fix accepted 100,000 dropped segments instead, so no test depended on a 
 held at most 7.8 of 12.6 MB when sampled, and caused 1.2 million drops and no reset. Two faster workloads reached 11.5 MB, also without a reset.
 
 **Fix.** Each mechanism has its test. The system test requires the drops, before and after another truck's send. It sends 20 s after the first 100,000,
-near the peak, and again at 240 s. Its workload and its limit of 15 s are unchanged. A unit test fills the budget with incomplete records, and requires the resets.
+near the peak, where it [can miss its limit](receive_memory_peak_slows_other_truck.md), and again at 240 s. Its workload and its limit of 15 s are unchanged. A unit test fills the budget with incomplete records, and requires the resets.
 
 **Test.** The system test fails with the limit on out-of-order data and the resets both removed.
 `ReceiveMemoryTest.IncompleteRecordsThatFillTheBudgetAreResetForAnotherConnection` fails without the resets.
