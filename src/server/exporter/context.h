@@ -1,7 +1,7 @@
 // What the exporter's parts share.
 #pragma once
 
-#include "server/exporter/exporter.h"
+#include "server/exporter/environment.h"
 #include "server/exporter/keys.h"
 #include "server/exporter/loss_reporter.h"
 #include "server/exporter/memory_budget.h"

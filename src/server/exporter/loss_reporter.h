@@ -4,7 +4,7 @@
 #include <map>
 
 #include "base/recent_table.h"
-#include "server/exporter/exporter.h"
+#include "server/exporter/environment.h"
 
 namespace haul::exporter {
 
