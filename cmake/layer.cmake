@@ -1,14 +1,22 @@
-# add_layer([DEPENDS target...] [TEST_DEPENDS target...] [TEST_SHARD_COUNT count])
+# add_layer([DEPENDS target...] [TEST_DEPENDS target...] [TEST_SHARD_COUNT count]
+#           [PARTS directory...])
 #
 # NAME is the calling directory's path below src/, with "_" for "/". Builds the static library
 # haul_NAME from its *.cc files, the fixture library haul_NAME_testing from those in testing/, and
 # the GoogleTest program NAME_test from its *_test.cc files. CTest runs its shards in parallel.
+# PARTS names the subdirectories that belong to the layer, lowest first: each may include only those
+# before it, which tests/test_layers.py checks.
 function(add_layer)
-  cmake_parse_arguments(PARSE_ARGV 0 layer "" "TEST_SHARD_COUNT" "DEPENDS;TEST_DEPENDS")
+  cmake_parse_arguments(PARSE_ARGV 0 layer "" "TEST_SHARD_COUNT" "DEPENDS;TEST_DEPENDS;PARTS")
   file(RELATIVE_PATH name ${PROJECT_SOURCE_DIR}/src ${CMAKE_CURRENT_SOURCE_DIR})
   string(REPLACE "/" "_" name ${name})
-  file(GLOB sources CONFIGURE_DEPENDS *.cc *.h)
-  file(GLOB test_sources CONFIGURE_DEPENDS *_test.cc)
+  set(patterns *.cc *.h)
+  foreach(part IN LISTS layer_PARTS)
+    list(APPEND patterns ${part}/*.cc ${part}/*.h)
+  endforeach()
+  file(GLOB sources CONFIGURE_DEPENDS ${patterns})
+  set(test_sources ${sources})
+  list(FILTER test_sources INCLUDE REGEX "_test\\.cc$")
   file(GLOB fixture_sources CONFIGURE_DEPENDS testing/*.cc)
   list(FILTER sources EXCLUDE REGEX "_test\\.cc$")
 

@@ -1,6 +1,6 @@
 // A map that parses must survive formatting, and place every partition on servers that it names.
 #include "server/cluster/io/map_json.h"
-#include "server/cluster/placement.h"
+#include "server/cluster/map/placement.h"
 
 extern "C" int LLVMFuzzerTestOneInput(const std::uint8_t* data, std::size_t size) {
   using namespace haul;

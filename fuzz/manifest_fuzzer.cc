@@ -1,7 +1,7 @@
 // A manifest of either format with a valid hash, and the rules that then read its states.
-#include "server/exporter/manifest.h"
-#include "server/exporter/version_description.h"
-#include "server/exporter/version_rules.h"
+#include "server/exporter/core/version_rules.h"
+#include "server/exporter/manifest/manifest.h"
+#include "server/exporter/work/version_description.h"
 
 namespace haul::exporter {
 namespace {

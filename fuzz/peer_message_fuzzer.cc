@@ -1,5 +1,5 @@
 // Whatever decodes as a peer frame must decode again after it is encoded.
-#include "server/cluster/messages.h"
+#include "server/cluster/core/messages.h"
 
 extern "C" int LLVMFuzzerTestOneInput(const std::uint8_t* data, std::size_t size) {
   using namespace haul;

@@ -70,3 +70,19 @@ def test_protocol_layers_use_no_io_layer():
     for layer in PROTOCOL_LAYERS:
         assert [other for other in reachable[layer]
                 if other == "os/runtime" or other.endswith("/io")] == [], layer
+
+
+def test_parts_of_a_layer_include_only_earlier_parts():
+    ranks = {}
+    for path in SOURCE_ROOT.rglob("CMakeLists.txt"):
+        if match := re.search(r"PARTS ([a-z_ ]+)", path.read_text()):
+            layer = path.parent.relative_to(SOURCE_ROOT)
+            # The files in the layer's own directory may use every part.
+            for rank, directory in enumerate([*(layer / part for part in match[1].split()), layer]):
+                ranks[directory] = (layer, rank)
+    pairs = [(path, header, ranks[path.parent], ranks[PurePath(header).parent])
+             for path, header in list_includes()
+             if path.parent in ranks and PurePath(header).parent in ranks]
+    assert len(pairs) > 300
+    assert [f"{path} includes {header}" for path, header, source, target in pairs
+            if source[0] == target[0] and source[1] < target[1]] == []

@@ -1,4 +1,5 @@
-add_layer(DEPENDS haul_server_catalog haul_server_storage haul_upload_protocol
+add_layer(PARTS map core quorum replica recovery
+          DEPENDS haul_server_catalog haul_server_storage haul_upload_protocol
           TEST_DEPENDS haul_tools_simulated_disk haul_server_storage_testing)
 
 if(HAUL_BUILD_TESTS)

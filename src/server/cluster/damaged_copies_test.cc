@@ -1,7 +1,7 @@
 // Handoffs of bytes that are damaged on both remaining replicas.
 #include <gtest/gtest.h>
 
-#include "server/cluster/supervision.h"
+#include "server/cluster/map/supervision.h"
 #include "server/cluster/testing/test_cluster.h"
 
 namespace haul::cluster::testing {

@@ -1,7 +1,7 @@
 // Map changes.
 #include <gtest/gtest.h>
 
-#include "server/cluster/map_history.h"
+#include "server/cluster/map/map_history.h"
 #include "server/cluster/testing/handoff_fixture.h"
 
 namespace haul::cluster::testing {

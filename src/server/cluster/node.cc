@@ -1,8 +1,8 @@
 #include "server/cluster/node.h"
 
+#include "server/cluster/core/wall_clocks.h"
 #include "server/cluster/node_components.h"
-#include "server/cluster/sync_operation.h"
-#include "server/cluster/wall_clocks.h"
+#include "server/cluster/quorum/sync_operation.h"
 
 namespace haul::cluster {
 

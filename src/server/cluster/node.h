@@ -6,10 +6,10 @@
 
 #include "base/task.h"
 #include "server/catalog/catalog.h"
-#include "server/cluster/node_config.h"
-#include "server/cluster/peer_links.h"
-#include "server/cluster/query_operation.h"
-#include "server/cluster/supervision.h"
+#include "server/cluster/core/node_config.h"
+#include "server/cluster/core/peer_links.h"
+#include "server/cluster/map/supervision.h"
+#include "server/cluster/quorum/query_operation.h"
 #include "server/storage/store.h"
 #include "upload/protocol/ingest.h"
 

@@ -1,6 +1,6 @@
 #include "server/cluster/node_components.h"
 
-#include "server/cluster/wall_clocks.h"
+#include "server/cluster/core/wall_clocks.h"
 
 namespace haul::cluster {
 namespace {

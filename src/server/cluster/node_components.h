@@ -1,19 +1,19 @@
 // Connects the components of a node, and routes messages and map changes to them.
 #pragma once
 
-#include "server/cluster/audit.h"
-#include "server/cluster/catch_up.h"
-#include "server/cluster/change_feed.h"
-#include "server/cluster/cluster_identity.h"
-#include "server/cluster/entry_service.h"
-#include "server/cluster/grant_service.h"
-#include "server/cluster/health_monitor.h"
-#include "server/cluster/index_restoration.h"
+#include "server/cluster/core/health_monitor.h"
+#include "server/cluster/core/resend_limiter.h"
 #include "server/cluster/node.h"
-#include "server/cluster/quorum_catalog.h"
-#include "server/cluster/replica_service.h"
-#include "server/cluster/replica_writers.h"
-#include "server/cluster/resend_limiter.h"
+#include "server/cluster/quorum/entry_service.h"
+#include "server/cluster/quorum/quorum_catalog.h"
+#include "server/cluster/recovery/catch_up.h"
+#include "server/cluster/recovery/change_feed.h"
+#include "server/cluster/recovery/cluster_identity.h"
+#include "server/cluster/recovery/index_restoration.h"
+#include "server/cluster/replica/audit.h"
+#include "server/cluster/replica/grant_service.h"
+#include "server/cluster/replica/replica_service.h"
+#include "server/cluster/replica/replica_writers.h"
 
 namespace haul::cluster {
 

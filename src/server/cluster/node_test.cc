@@ -1,7 +1,7 @@
 // Writes and reads without faults, and with servers that are down or slow.
 #include <gtest/gtest.h>
 
-#include "server/cluster/append_batcher.h"
+#include "server/cluster/quorum/append_batcher.h"
 #include "server/cluster/testing/test_cluster.h"
 
 namespace haul::cluster::testing {

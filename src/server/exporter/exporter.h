@@ -2,7 +2,7 @@
 // also checks, reads and deletes the archive's objects. See docs/export.md.
 #pragma once
 
-#include "server/exporter/environment.h"
+#include "server/exporter/core/environment.h"
 
 namespace haul::exporter {
 

@@ -7,8 +7,8 @@
 #include <algorithm>
 
 #include "base/file.h"
+#include "server/exporter/core/keys.h"
 #include "server/exporter/io/credential_sources.h"
-#include "server/exporter/keys.h"
 
 namespace haul::server {
 namespace {

@@ -5,7 +5,7 @@
 #include <deque>
 
 #include "os/runtime/channel.h"
-#include "server/cluster/append_batcher.h"
+#include "server/cluster/quorum/append_batcher.h"
 #include "server/service/settings.h"
 #include "server/service/shard_directory.h"
 #include "upload/server/pool_table.h"

@@ -5,7 +5,7 @@
 #include <set>
 
 #include "server/api/protocol.h"
-#include "server/cluster/query_operation.h"
+#include "server/cluster/quorum/query_operation.h"
 #include "server/fleet/document_messages.h"
 #include "server/fleet/listing_files.h"
 

@@ -1,6 +1,6 @@
 #include "server/service/refill_service.h"
 
-#include "server/cluster/map.h"
+#include "server/cluster/map/map.h"
 
 namespace haul::server {
 namespace {

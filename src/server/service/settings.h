@@ -8,7 +8,7 @@
 
 #include "os/config/logging.h"
 #include "server/cluster/io/service_config.h"
-#include "server/exporter/config.h"
+#include "server/exporter/core/config.h"
 #include "server/storage/store_config.h"
 #include "transport/io/network_kind.h"
 #include "transport/mptcp/config.h"

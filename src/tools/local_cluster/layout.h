@@ -8,7 +8,7 @@
 
 #include "base/file_descriptor.h"
 #include "server/cluster/io/etcd_client.h"
-#include "server/cluster/map.h"
+#include "server/cluster/map/map.h"
 
 namespace haul::local_cluster {
 

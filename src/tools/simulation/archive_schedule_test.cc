@@ -1,7 +1,7 @@
 // The counterexamples of models/archive.m and models/evict.m, against the production code. The
 // numbers are those of journal/model-checking.md.
-#include "server/exporter/manifest.h"
-#include "server/exporter/manifest_writer.h"
+#include "server/exporter/manifest/manifest.h"
+#include "server/exporter/manifest/manifest_writer.h"
 #include "tools/simulation/testing/cluster_fixture.h"
 
 namespace haul::simulation {

@@ -1,6 +1,6 @@
 #include "tools/simulation/map_service.h"
 
-#include "server/cluster/map_history.h"
+#include "server/cluster/map/map_history.h"
 
 namespace haul::simulation {
 namespace {

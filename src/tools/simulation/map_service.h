@@ -4,8 +4,8 @@
 #include <map>
 #include <string>
 
+#include "server/cluster/map/supervision.h"
 #include "server/cluster/node.h"
-#include "server/cluster/supervision.h"
 
 namespace haul::simulation {
 

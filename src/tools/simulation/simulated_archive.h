@@ -5,7 +5,7 @@
 #include <memory>
 #include <set>
 
-#include "server/exporter/target.h"
+#include "server/exporter/core/target.h"
 #include "tools/simulation/world.h"
 
 namespace haul::simulation {

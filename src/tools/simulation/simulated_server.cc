@@ -4,7 +4,7 @@
 
 #include <algorithm>
 
-#include "server/cluster/append_batcher.h"
+#include "server/cluster/quorum/append_batcher.h"
 #include "transport/tls/authority/authority.h"
 #include "transport/tls/context.h"
 

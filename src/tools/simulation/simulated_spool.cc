@@ -3,7 +3,7 @@
 #include <algorithm>
 
 #include "transport/tls/authority/authority.h"
-#include "truck/agent/spool_path.h"
+#include "truck/agent/core/spool_path.h"
 
 namespace haul::simulation {
 namespace {

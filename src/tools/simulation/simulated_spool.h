@@ -7,7 +7,7 @@
 #include <set>
 
 #include "tools/simulation/world.h"
-#include "truck/agent/spool_file_system.h"
+#include "truck/agent/core/spool_file_system.h"
 
 namespace haul::simulation {
 

@@ -3,7 +3,7 @@
 
 #include <map>
 
-#include "server/exporter/event_sender.h"
+#include "server/exporter/core/event_sender.h"
 #include "tools/simulation/simulated_archive.h"
 
 namespace haul::simulation {

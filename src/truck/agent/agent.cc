@@ -4,12 +4,12 @@
 
 #include <list>
 
-#include "truck/agent/link_log.h"
-#include "truck/agent/link_statistics.h"
+#include "truck/agent/core/truck_clock.h"
+#include "truck/agent/links/link_log.h"
+#include "truck/agent/links/link_statistics.h"
 #include "truck/agent/pipeline.h"
 #include "truck/agent/remote_control.h"
 #include "truck/agent/report_builder.h"
-#include "truck/agent/truck_clock.h"
 #include "upload/client/report_sender.h"
 
 namespace haul::agent {

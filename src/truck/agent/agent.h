@@ -2,9 +2,9 @@
 // saved.
 #pragma once
 
-#include "truck/agent/agent_config.h"
-#include "truck/agent/handover.h"
-#include "truck/agent/status.h"
+#include "truck/agent/config/agent_config.h"
+#include "truck/agent/core/status.h"
+#include "truck/agent/state/handover.h"
 
 namespace haul::agent {
 

@@ -2,9 +2,9 @@
 
 #include <spdlog/spdlog.h>
 
-#include "truck/agent/backup_path.h"
-#include "truck/agent/queue_status.h"
-#include "truck/agent/spool_path.h"
+#include "truck/agent/core/spool_path.h"
+#include "truck/agent/state/backup_path.h"
+#include "truck/agent/transfer/queue_status.h"
 
 namespace haul::agent {
 namespace {

@@ -1,12 +1,12 @@
 // The way of a file through the agent: scanner, backlog, dispatcher and clients.
 #pragma once
 
-#include "truck/agent/directory_pruner.h"
-#include "truck/agent/file_ages.h"
-#include "truck/agent/scanner.h"
-#include "truck/agent/space_reclaimer.h"
-#include "truck/agent/spool_inventory.h"
-#include "truck/agent/status.h"
+#include "truck/agent/core/status.h"
+#include "truck/agent/spool/directory_pruner.h"
+#include "truck/agent/spool/scanner.h"
+#include "truck/agent/state/file_ages.h"
+#include "truck/agent/transfer/space_reclaimer.h"
+#include "truck/agent/transfer/spool_inventory.h"
 
 namespace haul::agent {
 

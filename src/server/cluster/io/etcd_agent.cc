@@ -3,7 +3,7 @@
 #include <spdlog/spdlog.h>
 
 #include "os/runtime/event_loop.h"
-#include "server/cluster/map_history.h"
+#include "server/cluster/map/map_history.h"
 
 namespace haul::cluster_runtime {
 namespace {

@@ -8,7 +8,7 @@
 
 #include "base/random.h"
 #include "server/cluster/io/map_registry.h"
-#include "server/cluster/placement.h"
+#include "server/cluster/map/placement.h"
 
 namespace haul::cluster_runtime {
 

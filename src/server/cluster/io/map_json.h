@@ -5,7 +5,7 @@
 #include <string>
 #include <string_view>
 
-#include "server/cluster/map.h"
+#include "server/cluster/map/map.h"
 
 namespace haul::cluster_runtime {
 

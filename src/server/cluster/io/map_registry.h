@@ -10,7 +10,7 @@
 #include <optional>
 
 #include "server/cluster/io/etcd_client.h"
-#include "server/cluster/supervision.h"
+#include "server/cluster/map/supervision.h"
 
 namespace haul::cluster_runtime {
 

@@ -9,8 +9,8 @@
 #include <memory>
 
 #include "os/runtime/event_loop.h"
+#include "server/cluster/core/messages.h"
 #include "server/cluster/io/socket_stream.h"
-#include "server/cluster/messages.h"
 #include "transport/tls/session.h"
 
 namespace haul::cluster_runtime {

@@ -5,7 +5,7 @@
 #include <vector>
 
 #include "os/runtime/event_loop.h"
-#include "server/cluster/messages.h"
+#include "server/cluster/core/messages.h"
 #include "transport/tls/credentials.h"
 
 namespace haul::cluster_runtime {

@@ -4,8 +4,8 @@
 #include <optional>
 
 #include "os/config/reader.h"
+#include "server/cluster/core/node_config.h"
 #include "server/cluster/io/etcd_client.h"
-#include "server/cluster/node_config.h"
 
 namespace haul::cluster_runtime {
 

@@ -6,8 +6,8 @@
 #include <string>
 #include <vector>
 
-#include "server/cluster/node_config.h"
-#include "server/cluster/placement.h"
+#include "server/cluster/core/node_config.h"
+#include "server/cluster/map/placement.h"
 
 namespace haul::cluster_runtime {
 

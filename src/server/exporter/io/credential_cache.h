@@ -3,8 +3,8 @@
 
 #include "os/runtime/event_loop.h"
 #include "os/runtime/worker_pool.h"
+#include "server/exporter/core/target.h"
 #include "server/exporter/io/credential_sources.h"
-#include "server/exporter/target.h"
 
 namespace haul::exporter {
 

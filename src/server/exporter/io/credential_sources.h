@@ -2,7 +2,7 @@
 #pragma once
 
 #include "base/error.h"
-#include "server/exporter/config.h"
+#include "server/exporter/core/config.h"
 
 namespace haul::exporter {
 

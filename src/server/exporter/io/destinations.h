@@ -2,8 +2,8 @@
 #pragma once
 
 #include "os/runtime/event_loop.h"
-#include "server/exporter/config.h"
-#include "server/exporter/event_sender.h"
+#include "server/exporter/core/config.h"
+#include "server/exporter/core/event_sender.h"
 
 namespace haul::exporter {
 

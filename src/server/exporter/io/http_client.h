@@ -4,7 +4,7 @@
 #include <filesystem>
 
 #include "os/runtime/event_loop.h"
-#include "server/exporter/target.h"
+#include "server/exporter/core/target.h"
 
 namespace haul::exporter {
 

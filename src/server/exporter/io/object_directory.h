@@ -3,7 +3,7 @@
 
 #include <filesystem>
 
-#include "server/exporter/target.h"
+#include "server/exporter/core/target.h"
 
 namespace haul::exporter {
 

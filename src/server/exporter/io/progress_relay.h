@@ -2,7 +2,7 @@
 #pragma once
 
 #include "os/runtime/event_loop.h"
-#include "server/exporter/target.h"
+#include "server/exporter/core/target.h"
 
 namespace haul::exporter {
 

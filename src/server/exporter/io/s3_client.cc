@@ -6,7 +6,7 @@
 #include <set>
 
 #include "base/text.h"
-#include "server/exporter/keys.h"
+#include "server/exporter/core/keys.h"
 
 namespace haul::exporter {
 namespace {

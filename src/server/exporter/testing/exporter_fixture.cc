@@ -1,6 +1,6 @@
 #include "server/exporter/testing/exporter_fixture.h"
 
-#include "server/exporter/operation.h"
+#include "server/exporter/core/operation.h"
 
 namespace haul::exporter {
 

@@ -5,8 +5,8 @@
 
 #include <nlohmann/json.hpp>
 
+#include "server/exporter/core/keys.h"
 #include "server/exporter/exporter.h"
-#include "server/exporter/keys.h"
 #include "server/exporter/testing/memory_target.h"
 #include "server/storage/testing/store_harness.h"
 

@@ -2,7 +2,7 @@
 #pragma once
 
 #include "base/task.h"
-#include "server/exporter/target.h"
+#include "server/exporter/core/target.h"
 
 namespace haul::exporter {
 

@@ -6,7 +6,7 @@
 #include <functional>
 
 #include "os/runtime/event_loop.h"
-#include "truck/agent/status.h"
+#include "truck/agent/core/status.h"
 
 namespace haul::agent {
 

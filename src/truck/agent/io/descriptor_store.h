@@ -5,7 +5,7 @@
 #include <mutex>
 
 #include "base/file_descriptor.h"
-#include "truck/agent/handover.h"
+#include "truck/agent/state/handover.h"
 
 namespace haul::agent {
 

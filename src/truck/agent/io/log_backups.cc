@@ -8,9 +8,9 @@
 #include <random>
 #include <thread>
 
+#include "truck/agent/core/spool_path.h"
 #include "truck/agent/io/overflow_backups.h"
-#include "truck/agent/scanner.h"
-#include "truck/agent/spool_path.h"
+#include "truck/agent/spool/scanner.h"
 
 namespace haul::agent {
 namespace {

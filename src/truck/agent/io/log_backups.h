@@ -4,11 +4,11 @@
 
 #include <mutex>
 
-#include "truck/agent/backup_path.h"
-#include "truck/agent/handover.h"
-#include "truck/agent/ignore_list.h"
+#include "truck/agent/config/ignore_list.h"
 #include "truck/agent/io/descriptor_store.h"
 #include "truck/agent/io/posix_spool.h"
+#include "truck/agent/state/backup_path.h"
+#include "truck/agent/state/handover.h"
 
 namespace haul::agent {
 

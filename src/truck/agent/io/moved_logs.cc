@@ -9,11 +9,11 @@
 #include <deque>
 
 #include "os/runtime/event_loop.h"
+#include "truck/agent/core/spool_path.h"
 #include "truck/agent/io/descriptor_path.h"
 #include "truck/agent/io/overflow_backups.h"
-#include "truck/agent/quarantine.h"
-#include "truck/agent/scanner.h"
-#include "truck/agent/spool_path.h"
+#include "truck/agent/spool/scanner.h"
+#include "truck/agent/state/quarantine.h"
 #include "truck/source/posix_file.h"
 
 namespace haul::agent {

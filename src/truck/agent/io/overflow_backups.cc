@@ -4,9 +4,9 @@
 #include <spdlog/spdlog.h>
 #include <unistd.h>
 
-#include "truck/agent/backup_path.h"
+#include "truck/agent/core/spool_path.h"
 #include "truck/agent/io/log_backups.h"
-#include "truck/agent/spool_path.h"
+#include "truck/agent/state/backup_path.h"
 #include "truck/source/posix_file.h"
 
 namespace haul::agent {

@@ -13,9 +13,9 @@
 #include <fstream>
 
 #include "base/file.h"
+#include "truck/agent/core/spool_path.h"
 #include "truck/agent/io/descriptor_path.h"
-#include "truck/agent/quarantine.h"
-#include "truck/agent/spool_path.h"
+#include "truck/agent/state/quarantine.h"
 #include "truck/source/posix_file.h"
 
 namespace haul::agent {

@@ -1,8 +1,8 @@
 // An open file of a real spool.
 #pragma once
 
+#include "truck/agent/core/spool_file_system.h"
 #include "truck/agent/io/inotify.h"
-#include "truck/agent/spool_file_system.h"
 
 namespace haul::agent {
 

@@ -7,7 +7,7 @@
 #include "os/config/logging.h"
 #include "transport/congestion/controller.h"
 #include "transport/io/network_kind.h"
-#include "truck/agent/agent_config.h"
+#include "truck/agent/config/agent_config.h"
 
 namespace haul::agent {
 

@@ -8,12 +8,12 @@
 
 #include "base/file.h"
 #include "base/random.h"
+#include "truck/agent/core/spool_path.h"
 #include "truck/agent/io/elastic_executor.h"
 #include "truck/agent/io/state_directory.h"
 #include "truck/agent/io/testing/temporary_spool.h"
-#include "truck/agent/quarantine.h"
-#include "truck/agent/spool_path.h"
-#include "truck/agent/state_journal.h"
+#include "truck/agent/state/quarantine.h"
+#include "truck/agent/state/state_journal.h"
 
 namespace haul::agent {
 namespace {

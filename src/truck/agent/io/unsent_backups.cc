@@ -9,10 +9,10 @@
 #include <random>
 
 #include "base/file.h"
-#include "truck/agent/file_monitor.h"
+#include "truck/agent/core/spool_path.h"
 #include "truck/agent/io/log_backups.h"
 #include "truck/agent/io/overflow_backups.h"
-#include "truck/agent/spool_path.h"
+#include "truck/agent/spool/file_monitor.h"
 #include "truck/source/posix_file.h"
 
 namespace haul::agent {

@@ -2,8 +2,8 @@
 // See journal/bugs/copytruncate_without_copy.md.
 #pragma once
 
-#include "truck/agent/handover.h"
 #include "truck/agent/io/posix_spool.h"
+#include "truck/agent/state/handover.h"
 
 namespace haul::agent {
 

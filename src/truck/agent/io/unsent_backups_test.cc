@@ -3,9 +3,9 @@
 #include <gmock/gmock.h>
 
 #include "base/file.h"
-#include "truck/agent/backup_path.h"
 #include "truck/agent/io/overflow_backups.h"
 #include "truck/agent/io/testing/temporary_spool.h"
+#include "truck/agent/state/backup_path.h"
 
 namespace haul::agent {
 namespace {

@@ -5,7 +5,7 @@
 #include <optional>
 #include <set>
 
-#include "truck/agent/spool_file_system.h"
+#include "truck/agent/core/spool_file_system.h"
 
 namespace haul::agent {
 

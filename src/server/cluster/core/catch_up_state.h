@@ -1,0 +1,131 @@
+// Tracks, for each partition, what this server's answers count for. models/handoff.m has the rules.
+//
+// A server is *recovered* once it knows everything that it ever acknowledged, which it cannot
+// assume after a start: its disk may be empty or old. A replica is *current* once it is recovered
+// and, if it is gaining, knows every commit that the partition's earlier sets can ever make. This
+// keeps the invariant behind every read: at most one current replica is unaware of any one commit.
+#pragma once
+
+#include <map>
+#include <memory>
+#include <vector>
+
+#include "server/cluster/core/messages.h"
+#include "server/cluster/map/map_holders.h"
+
+namespace haul::cluster {
+
+class CatchUpState {
+ public:
+  explicit CatchUpState(ServerId self) : self_(self) {}
+
+  // Forgets the merges under the previous map. Returns the peers whose changes must be merged from
+  // the beginning, because earlier merges left out a partition that this server is gaining.
+  std::vector<ServerId> adopt_placement(std::shared_ptr<const Placement> placement);
+  // This disk has history, and the source of maps has shown its map after this server started.
+  void confirm_map() { is_map_confirmed_ = true; }
+  // Until this call, replicas that all have blank disks neither become current nor commit.
+  void permit_blank_replicas();
+  [[nodiscard]] bool are_blank_replicas_permitted() const { return are_blank_replicas_permitted_; }
+  // `server` has stored the present map.
+  void note_map_holder(ServerId server);
+  [[nodiscard]] bool has_fence() const { return map_holders_.has_fence(); }
+  [[nodiscard]] bool has_majority() const { return map_holders_.has_majority(); }
+  // `peer` was caught up under the present map at some time after this server started.
+  void note_witness(ServerId peer);
+  // All of `peer`'s changes are merged and durable, from a pass that began under the present map
+  // and the present value of has_fence().
+  void note_merge(ServerId peer, SourceStanding source);
+
+  [[nodiscard]] bool is_current(PartitionIndex partition) const {
+    return partitions_[partition].is_current;
+  }
+  // True if this server's acknowledgements count, which needs less than being current: only proof
+  // that no other map can commit in this partition without it.
+  [[nodiscard]] bool may_commit(PartitionIndex partition) const;
+  [[nodiscard]] bool needs_merge(ServerId peer) const;
+  // The other sources of this server's partitions, ascending.
+  [[nodiscard]] std::vector<ServerId> list_peers() const;
+  // Fills in the moving partitions that `peer` is a replica of.
+  void describe_partitions(ServerId peer, SourceStanding& source) const;
+  // Sorted; those that this server is a replica of.
+  [[nodiscard]] const std::vector<PartitionIndex>& get_own_partitions() const {
+    return own_partitions_;
+  }
+  [[nodiscard]] std::size_t get_stale_partition_count() const { return stale_count_; }
+  [[nodiscard]] bool is_caught_up() const { return placement_ && stale_count_ == 0; }
+  [[nodiscard]] bool is_gaining() const { return is_gaining_; }
+  [[nodiscard]] bool has_stale_gained_partition() const;
+  // Some partition became current although every source of it had a blank disk.
+  [[nodiscard]] bool has_partition_without_history() const { return lacks_history_; }
+  // The same, for disks that were blank or may have been backups, and have remained so.
+  [[nodiscard]] bool has_partition_with_unverified_history() const {
+    return has_unverified_history_;
+  }
+  // The same, but sources with SourceStanding::needs_archive_check do not count either.
+  [[nodiscard]] bool has_partition_without_archive_check() const { return lacks_archive_check_; }
+
+  // Sorted; those that a map change has given to this disk, until it has their history. Its last
+  // manifest key does not cover them. See EARLIER_MAPS in models/rebuild.m.
+  [[nodiscard]] const std::vector<PartitionIndex>& get_unfilled_partitions() const {
+    return unfilled_partitions_;
+  }
+  // Precedes the adoption of the stored map.
+  void set_unfilled_partitions(std::vector<PartitionIndex> partitions) {
+    unfilled_partitions_ = std::move(partitions);
+  }
+  // Sorted; the unfilled ones that are current, and whose sources have all shown no verified
+  // history.
+  [[nodiscard]] const std::vector<PartitionIndex>& get_sourceless_partitions() const {
+    return sourceless_partitions_;
+  }
+  // Every manifest has been read for the sorted `partitions`.
+  void note_full_restore(const std::vector<PartitionIndex>& partitions);
+
+ private:
+  struct Partition {
+    bool is_current = false;
+    bool has_merged_earlier_sets = false;  // Under the present map, perhaps before the fence.
+    // The latest epoch under which it was current; 0 if never. If set, the server is recovered.
+    std::uint64_t current_epoch = 0;
+  };
+
+  struct Peer {
+    std::optional<SourceStanding> merge;
+    std::vector<PartitionIndex> partitions;  // This server's own, where the peer is a source.
+  };
+
+  void update_partition(PartitionIndex index);
+  void update_unfilled_partitions();
+  [[nodiscard]] bool has_only_blank_sources(const ReplicaSet& replicas) const;
+  [[nodiscard]] bool has_only_unverified_sources(PartitionIndex index) const;
+  [[nodiscard]] bool has_only_unchecked_sources(PartitionIndex index) const;
+  [[nodiscard]] bool is_stale_gain(PartitionIndex index) const;
+  [[nodiscard]] const SourceStanding* find_merge(ServerId peer) const;
+  [[nodiscard]] bool has_merged_all(const ReplicaSet& replicas, const ServerList& servers) const;
+  [[nodiscard]] bool has_merged_current_gainer(PartitionIndex index) const;
+  [[nodiscard]] bool has_started_before_joining(const ReplicaSet& replicas) const;
+  [[nodiscard]] bool is_recovered(PartitionIndex index) const;
+  [[nodiscard]] bool has_merged_commits(PartitionIndex index, const EarlierSet& earlier) const;
+  [[nodiscard]] bool are_paired(ServerId first, ServerId second) const;
+
+  ServerId self_;
+  std::shared_ptr<const Placement> placement_;
+  bool is_map_confirmed_ = false;
+  bool are_blank_replicas_permitted_ = false;
+  MapHolders map_holders_;
+  bool had_majority_ = false;                           // For any map since this server started.
+  std::map<ServerId, std::uint64_t> witnessed_epochs_;  // The lowest of each peer.
+  std::vector<Partition> partitions_;
+  std::vector<PartitionIndex> own_partitions_;
+  std::vector<PartitionIndex> unfilled_partitions_;
+  std::vector<PartitionIndex> sourceless_partitions_;
+  std::map<ServerId, Peer> peers_;
+  std::size_t stale_count_ = 0;
+  bool is_gaining_ = false;
+  bool lacks_history_ = false;
+  bool has_unverified_history_ = false;
+  bool lacks_archive_check_ = false;
+};
+
+}  // namespace haul::cluster

@@ -1,0 +1,172 @@
+#include "server/cluster/core/health_monitor.h"
+
+#include <cmath>
+
+namespace haul::cluster {
+namespace {
+
+constexpr Duration kDownSilence = 3s;
+// Longer than the acknowledgements of a busy server take, and shorter than a truck waits for a
+// commit.
+constexpr Duration kOutdatedSilence = 800ms;
+constexpr Duration kLoadAveragingTime = 2s;
+// Pings to a server that is not in the map end after this long.
+constexpr Duration kUnlistedPeerSilence = 30s;
+constexpr Duration kStoreStallTimeout = 20s;
+// A delay counts once it has lasted for this many checks. It then fades by this fraction at each,
+// since a server that has lost its trucks looks healthy whether or not it is.
+constexpr std::size_t kDelaySampleCount = 4;
+constexpr std::uint32_t kDelayDecayDivisor = 12;
+constexpr std::uint32_t kMaxFadingDelayUs = 500'000;
+
+std::uint32_t to_microseconds(Duration delay) {
+  return static_cast<std::uint32_t>(std::min<Duration>(delay, 1min) / 1us);
+}
+
+// Below half of the servers, fleet::AccessControl refuses every upload and query. The server keeps
+// its lease in etcd, which the handoff of `remove --lost` needs.
+std::string describe_minority(const ClusterMap& map, const HealthMonitor& health) {
+  std::size_t voter_count = 0;
+  std::size_t down_count = 0;
+  for (const ServerEntry& server : map.servers) {
+    if (!server.is_voter()) continue;
+    ++voter_count;
+    down_count += health.is_down(compute_server_id(server.name)) ? 1 : 0;
+  }
+  if (2 * down_count <= voter_count) return {};
+  return fmt::format("{} of the {} servers do not answer, so this one may lack a revocation",
+                     down_count, voter_count);
+}
+
+}  // namespace
+
+void HealthMonitor::check_health() {
+  const Duration elapsed = context_.now - std::exchange(check_time_, context_.now);
+  // The disk had no part in a pause of the process.
+  if (elapsed > kDownSilence) commit_time_ = context_.now;
+  check_store();
+  if (!context_.placement || context_.config.is_single || elapsed == Duration()) return;
+  context_.condition.health.is_failing = contact_time_ && !is_working();
+  measure_load(elapsed);
+  measure_delay();
+  ping_next_server();
+  publish_routes();
+}
+
+void HealthMonitor::check_store() {
+  const std::uint64_t sequence = context_.store.get_change_sequence();
+  if (std::exchange(change_sequence_, sequence) != sequence || context_.store.is_idle()) {
+    commit_time_ = context_.now;
+  }
+  is_store_failing_ = !context_.store.get_statistics().disk_failure.empty();
+}
+
+void HealthMonitor::measure_load(Duration elapsed) {
+  const double seconds = to_seconds(elapsed);
+  const double weight = std::min(seconds / to_seconds(kLoadAveragingTime), 1.0);
+  const std::uint64_t session_seconds = router_.get_busy_session_seconds();
+  const auto new_session_seconds =
+      static_cast<double>(session_seconds - std::exchange(busy_session_seconds_, session_seconds));
+  busy_session_count_ += weight * (new_session_seconds / seconds - busy_session_count_);
+  cpu_share_ += weight * (to_seconds(std::exchange(busy_time_, {})) / seconds - cpu_share_);
+  ServerHealth& health = context_.condition.health;
+  health.busy_session_count = static_cast<std::uint32_t>(std::lround(busy_session_count_));
+  health.cpu_percent = static_cast<std::uint32_t>(std::lround(100 * std::min(cpu_share_, 1.0)));
+}
+
+// A commit waits only for the faster of the other two replicas, and one slow peer must not make
+// this server look slow, so a low quantile of its links stands for the server.
+void HealthMonitor::measure_delay() {
+  std::vector<Duration> delays;
+  for (const ServerId peer : context_.links.list_peers()) {
+    const PeerLink& link = *context_.links.find_link(peer);
+    if (const std::optional<Duration> delay = link.get_delay(context_.now);
+        delay && !is_down(peer)) {
+      delays.push_back(*delay);
+    }
+    if (link.get_silence(context_.now) >= kUnlistedPeerSilence &&
+        context_.placement->find_server(peer) == nullptr) {
+      context_.links.use_link(peer).stop_pings();
+    }
+  }
+  std::ranges::sort(delays);
+  recent_delays_.resize(kDelaySampleCount);
+  recent_delays_.push_back(delays.empty() ? Duration() : delays[delays.size() / 4]);
+  recent_delays_.pop_front();
+  const std::uint32_t lasting_us = to_microseconds(std::ranges::min(recent_delays_));
+  std::uint32_t& delay_us = context_.condition.health.delay_us;
+  delay_us =
+      std::max(lasting_us, std::min(delay_us - delay_us / kDelayDecayDivisor, kMaxFadingDelayUs));
+  context_.condition.health.peak_delay_us =
+      std::max(delay_us, to_microseconds(std::ranges::max(recent_delays_)));
+}
+
+// A silent server is already being pinged.
+void HealthMonitor::ping_next_server() {
+  const std::vector<ServerEntry>& servers = context_.placement->get_map().servers;
+  for (std::size_t count = 0; count < servers.size(); ++count) {
+    ping_index_ = (ping_index_ ? *ping_index_ + 1 : context_.random.draw_u32()) % servers.size();
+    const ServerId server = compute_server_id(servers[*ping_index_].name);
+    if (server != context_.self && !context_.is_silent(server)) {
+      return context_.links.use_link(server).send_ping(context_.now);
+    }
+  }
+}
+
+void HealthMonitor::publish_routes() {
+  if (context_.config.is_single) return;
+  std::map<ServerId, KnownHealth> healths{{context_.self, {context_.condition.health}}};
+  for (const ServerId peer : context_.links.list_peers()) {
+    if (is_down(peer)) {
+      healths[peer].is_failing = true;
+    } else if (context_.shares_map(peer)) {
+      const PeerLink& link = *context_.links.find_link(peer);
+      healths[peer] = {link.get_condition().health,
+                       link.get_silence(context_.now) >= kOutdatedSilence};
+    }
+  }
+  router_.set_view(context_.placement, std::move(healths));
+}
+
+bool HealthMonitor::is_down(ServerId peer) const {
+  const PeerLink* link = context_.links.find_link(peer);
+  return link != nullptr && link->get_silence(context_.now) >= kDownSilence;
+}
+
+std::size_t HealthMonitor::count_down_members() const {
+  return static_cast<std::size_t>(
+      std::ranges::count_if(context_.links.list_peers(), [&](ServerId peer) {
+        const ServerEntry* server = context_.placement->find_server(peer);
+        return server != nullptr && server->is_member() && is_down(peer);
+      }));
+}
+
+std::string HealthMonitor::describe_failure() const {
+  if (check_time_ - commit_time_ >= kStoreStallTimeout) {
+    return fmt::format("the disk has completed no commit for {} s", kStoreStallTimeout / 1s);
+  }
+  if (context_.config.is_single) return {};
+  if (!context_.placement || !contact_time_ || context_.now - *contact_time_ >= kDownSilence) {
+    return "no other server reaches this one at its peer address";
+  }
+  const std::size_t peer_count = context_.placement->get_map().servers.size() - 1;
+  const std::size_t down_count = count_down_members();
+  if (3 * down_count <= 2 * peer_count) return {};
+  return fmt::format("{} of the {} other servers do not answer", down_count, peer_count);
+}
+
+void HealthMonitor::describe_health(NodeStatus& status) const {
+  if (context_.placement && status.unready_cause.empty()) {
+    status.unready_cause = describe_minority(context_.placement->get_map(), *this);
+  }
+  status.delay_us = context_.condition.health.delay_us;
+  status.unreachable_server_count = context_.placement ? count_down_members() : 0;
+  if (status.unreachable_server_count < 2) return;
+  for (const ReplicaSet& replicas : context_.placement->get_partitions()) {
+    const auto down_count =
+        std::ranges::count_if(replicas.servers, std::bind_front(&HealthMonitor::is_down, this));
+    status.unavailable_partition_count += down_count >= 2 ? 1 : 0;
+  }
+}
+
+}  // namespace haul::cluster

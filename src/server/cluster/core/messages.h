@@ -1,0 +1,380 @@
+// What servers send each other, in base/tagged_codec.h. PeerLink puts the messages into frames.
+#pragma once
+
+#include <cstdint>
+#include <optional>
+#include <variant>
+#include <vector>
+
+#include "base/tagged_codec.h"
+#include "server/catalog/coordinator.h"
+#include "server/cluster/core/server_health.h"
+#include "server/cluster/map/placement.h"
+#include "server/storage/copy.h"
+
+namespace haul::cluster {
+
+// The range that this release speaks. Unknown fields and messages are skipped, so the lowest
+// version rises only when an older peer could no longer be ignored safely.
+inline constexpr std::uint32_t kMinPeerProtocolVersion = 2;
+inline constexpr std::uint32_t kMaxPeerProtocolVersion = 2;
+inline constexpr std::size_t kMaxEncodedFrameSize = 16 * kMebibyte;
+// A page of records ends once estimate_size() of its entries exceeds this.
+inline constexpr std::size_t kMaxPageBytes = 2 * kMebibyte;
+
+using catalog::ClusterId;
+using storage::Callback;
+using storage::UploadState;
+using upload::VersionKey;
+
+// Identifies one run of a server process. Random, because an empty or restored disk cannot supply
+// a higher number; PeerLink orders the runs. 0 means unknown.
+using Incarnation = std::uint64_t;
+// The handle of an operation, and of its subscriptions, in the incarnation that drives it.
+using OperationId = std::uint64_t;
+
+// What a reply counts for in the partition that it concerns. See CatchUpState.
+struct ReplicaStanding {
+  bool is_current = false;
+  bool may_commit = false;
+  // Of the partition's replicas, as the sender knows them.
+  Incarnation first_incarnation = 0;
+  Incarnation second_incarnation = 0;
+  Incarnation third_incarnation = 0;
+
+  [[nodiscard]] Incarnation get_incarnation(std::size_t rank) const {
+    return std::array{first_incarnation, second_incarnation, third_incarnation}[rank];
+  }
+  void set_incarnation(std::size_t rank, Incarnation incarnation) {
+    *std::array{&first_incarnation, &second_incarnation, &third_incarnation}[rank] = incarnation;
+  }
+  HAUL_FIELDS(is_current, may_commit, first_incarnation, second_incarnation, third_incarnation)
+};
+
+struct Failure {
+  ErrorCause cause = ErrorCause::kFailed;
+  std::string message;
+
+  static Failure from_error(const Error& error) { return {error.cause, error.message}; }
+  [[nodiscard]] Error to_error() const { return {cause, message}; }
+  HAUL_FIELDS(cause, message)
+};
+
+// Sent to a server whose frame names an older map.
+struct MapNotice {
+  ClusterMap map;
+  HAUL_FIELDS(map)
+};
+
+struct WriteOpening {
+  VersionKey key;
+  upload::Ordinal ordinal;
+  std::uint64_t expected_size = 0;
+  std::optional<Sha256Digest> expected_sha256;
+  std::int64_t modification_time_ns = 0;
+  bool checks_order = false;
+  HAUL_FIELDS(key, ordinal, expected_size, expected_sha256, modification_time_ns, checks_order)
+};
+
+struct WriteSeal {
+  upload::Seal seal;
+  std::int64_t modification_time_ns = 0;
+  std::int64_t unix_seconds = 0;
+  HAUL_FIELDS(seal, modification_time_ns, unix_seconds)
+};
+
+// The parts apply in the order of the fields, so a small file is one message. The replica sends a
+// WriteStatus after each change, until it reports the completion or receives `is_last`.
+struct WriteRequest {
+  std::uint64_t request_number = 0;
+  std::optional<WriteOpening> opening;  // Starts the subscription, or starts it again.
+  bool needs_hash_state = false;
+  std::vector<SharedBytes> chunks;  // Consecutive; they end at sent_offset.
+  // At the start of `chunks`, unless that is 0 or the end of the previous request's.
+  std::optional<Sha256State> base_state;
+  std::uint64_t sent_offset = 0;
+  bool should_flush = false;      // The entry server has already waited for a batch.
+  std::uint64_t repair_size = 0;  // Fetch this prefix from the other replicas.
+  bool is_repair_urgent = false;
+  std::optional<WriteSeal> seal;
+  bool is_last = false;
+  HAUL_FIELDS(request_number, opening, needs_hash_state, chunks, base_state, sent_offset,
+              should_flush, repair_size, is_repair_urgent, seal, is_last)
+};
+
+enum class AttemptPhase : std::uint8_t { kOpen = 0, kCompleted = 1, kRemoved = 2 };
+
+struct WriteStatus {
+  // Both from the latest request.
+  std::uint64_t request_number = 0;
+  std::uint64_t sent_offset = 0;
+  ReplicaStanding standing;
+  AttemptPhase phase = AttemptPhase::kOpen;
+  std::uint64_t held_size = 0;              // Durable and intact, together with the attempt.
+  std::uint64_t accepted_size = 0;          // Where the next chunk must start.
+  std::uint64_t released_size = 0;          // The accepted prefix that has left memory.
+  std::uint64_t required_size = 0;          // See CopyStatus.
+  storage::PrefixDigest prefix_digest = 0;  // Of the held bytes.
+  std::optional<Sha256State> hash_state;    // The same, for `needs_hash_state`.
+  // After the last chunk that it has stored since its previous status.
+  std::optional<Sha256State> appended_state;
+  std::optional<upload::Seal> seal;  // Omitted if it equals the request's.
+  std::uint64_t removal_count = 0;
+  bool is_repairing = false;       // It is fetching the requested repair_size.
+  std::optional<Failure> refusal;  // Why it takes no chunk, or not the Seal.
+  bool is_unrepairable = false;  // Its latest repair has shown that no source can extend its copy.
+  std::uint64_t outranking_epoch = 0;  // For `checks_order`.
+  bool awaits_quorum = false;   // Its object check waits for other replicas, not for the archive.
+  bool is_only_fenced = false;  // In kRemoved: no tombstone covers the attempt.
+  HAUL_FIELDS(request_number, sent_offset, standing, phase, held_size, accepted_size, released_size,
+              required_size, prefix_digest, hash_state, seal, removal_count, is_repairing, refusal,
+              appended_state, is_unrepairable, outranking_epoch, awaits_quorum, is_only_fenced)
+};
+
+// The replica has read back this much of its copy. Until it has read all, it completes no attempt
+// and sends a new subscriber no WriteStatus. Also sent for the check of an evicted version's
+// object.
+struct CheckProgress {
+  std::uint64_t checked_size = 0;
+  HAUL_FIELDS(checked_size)
+};
+
+// One server's durable record of a version.
+struct CopyStatus {
+  UploadState state;
+  // On its disk, readable or not, or in an object that was exported, lost or not.
+  std::uint64_t stored_size = 0;
+  // The longest prefix that it may ever have acknowledged, or that it must treat as such.
+  std::uint64_t required_size = 0;
+  std::uint64_t intact_size = 0;  // On its disk, or in an object that counts as a copy.
+  // With a committed completion, stored_size is the whole size even without the bytes. This is what
+  // it would otherwise be, if that exceeds intact_size.
+  std::uint64_t damaged_copy_size = 0;
+  // As a current replica, it has seen a quorum read require no more than it stores. Only a handoff
+  // uses this instead of required_size.
+  bool is_size_dropped = false;
+  HAUL_FIELDS(state, stored_size, required_size, intact_size, damaged_copy_size, is_size_dropped)
+};
+
+// Answered once `state` is durable, and the repair has ended or has run for a while.
+struct SyncRequest {
+  VersionKey key;
+  UploadState state;
+  std::uint64_t repair_size = 0;
+  bool is_offer = false;  // The sender is no source under the map, but has those bytes.
+  HAUL_FIELDS(key, state, repair_size, is_offer)
+};
+
+struct SyncReply {
+  ReplicaStanding standing;
+  std::optional<CopyStatus> copy;  // Empty if the index cannot be read.
+  std::optional<Failure> failure;  // Of that read, the merge or the repair.
+  HAUL_FIELDS(standing, copy, failure)
+};
+
+struct GrantRequest {
+  VersionKey key;  // From make_reservation_key().
+  upload::Ordinal ordinal;
+  HAUL_FIELDS(key, ordinal)
+};
+
+struct GrantReply {
+  ReplicaStanding standing;
+  upload::Ordinal ordinal;  // From the request.
+  bool is_granted = false;
+  upload::Ordinal highest_ordinal;  // Before the request.
+  std::optional<Failure> failure;
+  HAUL_FIELDS(standing, ordinal, is_granted, highest_ordinal, failure)
+};
+
+// A position in another server's changes.
+struct ChangeCursor {
+  Incarnation incarnation = 0;
+  std::uint64_t change_sequence = 0;
+  HAUL_FIELDS(incarnation, change_sequence)
+  bool operator==(const ChangeCursor&) const = default;
+};
+
+struct ChangesRequest {
+  ChangeCursor cursor;
+  std::optional<VersionKey> after;
+  HAUL_FIELDS(cursor, after)
+};
+
+struct Change {
+  VersionKey key;
+  UploadState state;
+  HAUL_FIELDS(key, state)
+};
+
+struct KnownIncarnation {
+  ServerId server = 0;
+  Incarnation incarnation = 0;
+  HAUL_FIELDS(server, incarnation)
+};
+
+// `known` is sorted by server.
+Incarnation find_incarnation(const std::vector<KnownIncarnation>& known, ServerId server);
+
+// The sender of a pass over its changes, as it was at the start of that pass.
+struct SourceStanding {
+  Incarnation incarnation = 0;
+  std::uint64_t change_sequence = 0;
+  bool is_blank = false;  // See NodeMetadata.
+  // Only for the partitions that a handoff moves. All are sorted.
+  std::vector<PartitionIndex> recovered_partitions;
+  std::vector<PartitionIndex> current_partitions;
+  std::vector<KnownIncarnation> incarnations;
+  bool may_lack_history = false;                    // See catalog::Coordinator.
+  bool needs_archive_check = false;                 // See Context.
+  std::vector<PartitionIndex> unfilled_partitions;  // See CatchUpState.
+  HAUL_FIELDS(incarnation, change_sequence, is_blank, recovered_partitions, current_partitions,
+              incarnations, may_lack_history, needs_archive_check, unfilled_partitions)
+};
+
+struct ChangesReply {
+  std::optional<VersionKey> after;  // From the request.
+  bool is_refused = false;          // For now.
+  SourceStanding source;            // After the first page, only its incarnation.
+  std::vector<Change> changes;
+  std::optional<VersionKey> next;
+  HAUL_FIELDS(after, is_refused, source, changes, next)
+};
+
+struct ListRequest {
+  std::optional<std::string> truck;
+  std::optional<std::string> name;
+  std::string name_prefix;
+  std::optional<VersionKey> after;
+  std::uint32_t limit = 0;
+  HAUL_FIELDS(truck, name, name_prefix, after, limit)
+};
+
+struct ListedCopy {
+  VersionKey key;
+  CopyStatus copy;
+  upload::Ordinal unchecked_ordinal;  // See Context::unchecked_ordinals.
+  HAUL_FIELDS(key, copy, unchecked_ordinal)
+};
+
+struct ListReply {
+  std::vector<PartitionIndex> current_partitions;  // Sorted. The reply covers only these.
+  std::vector<ListedCopy> copies;
+  std::optional<VersionKey> next;
+  std::vector<KnownIncarnation> incarnations;
+  bool is_archive_check_pending = false;  // The archive may have versions that no replica knows.
+  bool is_archive_unverified = false;     // See catalog::Archive::is_identity_verified().
+  HAUL_FIELDS(current_partitions, copies, next, incarnations, is_archive_check_pending,
+              is_archive_unverified)
+};
+
+struct ReadRequest {
+  VersionKey key;
+  std::uint64_t offset = 0;
+  std::optional<upload::Seal> seal;  // Only from a copy that has matched it.
+  HAUL_FIELDS(key, offset, seal)
+};
+
+struct ReadReply {
+  SharedBytes data;
+  // Without data. kNotFound means that this disk does not have the bytes.
+  std::optional<Failure> failure;
+  UploadState state;
+  storage::PrefixDigest end_digest = 0;  // See storage::CopyRange.
+  HAUL_FIELDS(data, failure, state, end_digest)
+};
+
+// See Node::send_query().
+struct QueryRequest {
+  SharedBytes payload;
+  HAUL_FIELDS(payload)
+};
+
+struct QueryReply {
+  SharedBytes payload;
+  HAUL_FIELDS(payload)
+};
+
+using MessageBody =
+    std::variant<WriteRequest, WriteStatus, SyncRequest, SyncReply, GrantRequest, GrantReply,
+                 ChangesRequest, ChangesReply, ListRequest, ListReply, ReadRequest, ReadReply,
+                 QueryRequest, QueryReply, MapNotice, CheckProgress, UnknownAlternative>;
+
+struct PeerMessage {
+  OperationId operation_id = 0;
+  MessageBody body;
+  HAUL_FIELDS(operation_id, body)
+};
+
+// What every frame says about its sender.
+struct ServerCondition {
+  std::optional<ClusterId> cluster_id;
+  // Only queries and maps pass between servers whose maps differ.
+  std::uint64_t map_version = 0;
+  std::uint64_t map_fingerprint = 0;
+  bool is_caught_up = false;
+  bool is_rebuilding = false;
+  bool is_congested = false;  // Its disk is behind, so it must be sent no chunks.
+  ServerHealth health;
+  bool is_map_durable = false;
+  // Its rebuild only completes its own disk, as that of each other replica does.
+  bool is_rebuild_local = false;
+  bool has_lost_data = false;           // See IndexRestoration.
+  std::int64_t unix_seconds = 0;        // Its wall clock; 0 from release 0.2.0.
+  std::int64_t clock_lead_seconds = 0;  // See estimate_clock_lead_seconds().
+  std::uint64_t restore_sequence = 0;   // See catalog::Coordinator.
+  bool is_serving_unchecked = false;    // See IndexRestoration.
+
+  std::uint64_t merge_restore_sequence(std::uint64_t sequence) {
+    // Manifest keys have 14 digits for it.
+    constexpr std::uint64_t kMaxSequence = 50'000'000'000'000;
+    if (sequence <= kMaxSequence) restore_sequence = std::max(restore_sequence, sequence);
+    return restore_sequence;
+  }
+  [[nodiscard]] bool shares_cluster(const ServerCondition& other) const {
+    return cluster_id && cluster_id == other.cluster_id;
+  }
+  [[nodiscard]] bool shares_map(const ServerCondition& other) const {
+    return shares_cluster(other) && map_version != 0 && map_fingerprint == other.map_fingerprint;
+  }
+  HAUL_FIELDS(cluster_id, map_version, map_fingerprint, is_caught_up, is_rebuilding, is_congested,
+              health, is_map_durable, is_rebuild_local, has_lost_data, unix_seconds,
+              clock_lead_seconds, restore_sequence, is_serving_unchecked)
+};
+
+// Each keeps its own order, so that replies and small files do not wait behind bulk data.
+enum class Channel : std::uint8_t { kControl = 0, kBulk = 1 };
+inline constexpr std::size_t kChannelCount = 2;
+
+// Frames may be lost, duplicated, delayed and reordered. PeerLink explains the fields.
+struct PeerFrame {
+  std::uint32_t min_protocol_version = kMinPeerProtocolVersion;
+  std::uint32_t max_protocol_version = kMaxPeerProtocolVersion;
+  Incarnation incarnation = 0;
+  Incarnation recipient_incarnation = 0;
+  std::uint64_t challenge = 0;
+  std::uint64_t response = 0;
+  std::uint64_t serial_number = 0;  // Orders the conditions over both channels.
+  Channel channel = Channel::kControl;
+  std::uint64_t frame_number = 0;  // In its channel; 0 if it needs no acknowledgement.
+  std::uint64_t received_control_number = 0;
+  std::uint64_t received_bulk_number = 0;
+  std::uint64_t reset_count = 0;
+  ServerCondition condition;
+  std::vector<PeerMessage> messages;
+  HAUL_FIELDS(min_protocol_version, max_protocol_version, incarnation, recipient_incarnation,
+              challenge, response, serial_number, channel, frame_number, received_control_number,
+              received_bulk_number, reset_count, condition, messages)
+};
+
+// Approximate encoded sizes, for limits on pages, frames and queues.
+std::size_t estimate_size(const VersionKey& key, const UploadState& state);
+std::size_t estimate_size(const MessageBody& body);
+std::size_t estimate_size(const PeerFrame& frame);
+
+Buffer encode_peer_frame(const PeerFrame& frame);
+void append_peer_frame(Buffer& output, const PeerFrame& frame);
+// The result's data refers to `input`.
+Expected<PeerFrame> decode_peer_frame(const SharedBytes& input);
+
+}  // namespace haul::cluster

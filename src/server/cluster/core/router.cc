@@ -1,0 +1,158 @@
+#include "server/cluster/core/router.h"
+
+#include <cmath>
+
+namespace haul::cluster {
+namespace {
+
+using ingest::SessionActivity;
+
+// Per view. Each redirection costs another server a handshake. Idle sessions get only half.
+constexpr std::uint32_t kMaxRedirectionCount = 200;
+// The share of a surplus that moves in one second. The load figures take seconds to follow.
+constexpr double kBalancingGain = 0.25;
+constexpr double kMoveDecay = 0.92;  // Per view.
+// The other servers' counts are older, so a rise of this server's must last for this many views.
+constexpr std::size_t kSessionSampleCount = 6;
+// Its own sessions can congest a server's link, and would then congest the next one's. A server
+// that had this many times the mean, and this many more, is therefore only balanced. That lasts for
+// this many views, which is longer than its delay takes to fade.
+constexpr double kCrowdedSessionRatio = 1.25;
+constexpr double kCrowdedSessionMargin = 16;
+constexpr std::uint64_t kCrowdedViewCount = 40;
+
+std::uint32_t round_count(double count) { return static_cast<std::uint32_t>(std::lround(count)); }
+
+}  // namespace
+
+void Router::set_view(std::shared_ptr<const Placement> placement,
+                      std::map<ServerId, KnownHealth> healths) {
+  HAUL_CHECK(healths.contains(self_));
+  const std::scoped_lock lock(mutex_);
+  placement_ = std::move(placement);
+  healths_ = std::move(healths);
+  redirection_budget_ = kMaxRedirectionCount;
+  recent_session_counts_.push_back(healths_.at(self_).busy_session_count);
+  if (recent_session_counts_.size() > kSessionSampleCount) recent_session_counts_.pop_front();
+  departing_count_ *= kMoveDecay;
+  for (auto& [server, count] : arriving_counts_) count *= kMoveDecay;
+  std::erase_if(arriving_counts_, [](const auto& entry) { return entry.second < 0.1; });
+  update_crowded_servers();
+}
+
+void Router::update_crowded_servers() {
+  ++view_number_;
+  double session_count = 0;
+  for (const auto& [server, health] : healths_) session_count += health.busy_session_count;
+  const double mean_count = session_count / static_cast<double>(healths_.size());
+  for (const auto& [server, health] : healths_) {
+    if (health.busy_session_count > kCrowdedSessionRatio * mean_count + kCrowdedSessionMargin) {
+      crowded_servers_[server] = view_number_ + kCrowdedViewCount;
+    }
+  }
+  std::erase_if(crowded_servers_, [&](const auto& entry) { return entry.second <= view_number_; });
+}
+
+ingest::Route Router::find_route(const std::string& truck, SessionActivity activity) {
+  const std::scoped_lock lock(mutex_);
+  if (!placement_) return {};
+  const ServerList& replicas = placement_->get_replicas(truck).servers;
+  if (activity == SessionActivity::kDelayed) return {.should_stay = is_delay_shared(replicas)};
+  const bool is_busy = activity == SessionActivity::kBusy;
+  busy_session_seconds_ += is_busy ? 1 : 0;
+  ServerList servers = replicas;
+  const auto degraded = std::ranges::stable_partition(servers, [&](ServerId server) {
+    return std::ranges::none_of(replicas,
+                                std::bind_front(&Router::is_degraded_beside, this, server));
+  });
+  const std::optional<ServerId> target =
+      take_redirection({servers.begin(), degraded.begin()}, is_busy);
+  std::ranges::stable_partition(servers, [&](ServerId server) { return server == target; });
+  ingest::Route route{.map_version = placement_->get_map().version,
+                      .should_redirect = target.has_value()};
+  for (const ServerId server : servers) {
+    route.addresses.push_back(placement_->find_server(server)->listen_address);
+    route.aliases.push_back(placement_->find_server(server)->aliases);
+  }
+  return route;
+}
+
+std::optional<ServerId> Router::take_redirection(const ServerList& candidates, bool is_busy) {
+  if (redirection_budget_ <= (is_busy ? 0 : kMaxRedirectionCount / 2)) return std::nullopt;
+  const auto* healthier =
+      std::ranges::find_if(candidates, std::bind_front(&Router::is_degraded_beside, this, self_));
+  std::optional<ServerId> target;
+  if (healthier != candidates.end()) {
+    target = *healthier;
+  } else if (is_busy) {
+    target = select_less_loaded_server(candidates);
+  }
+  if (target) {
+    --redirection_budget_;
+    ++redirection_count_;
+  }
+  if (target && is_busy) {
+    ++departing_count_;
+    ++arriving_counts_[*target];
+  }
+  return target;
+}
+
+// Each busy session asks once a second, so the sum of the surpluses is a number of sessions.
+std::optional<ServerId> Router::select_less_loaded_server(const ServerList& candidates) {
+  ServerHealth own = healths_.at(self_);
+  own.busy_session_count = std::ranges::min(recent_session_counts_);
+  own.busy_session_count -= std::min(own.busy_session_count, round_count(departing_count_));
+  std::pair<double, ServerId> best;
+  for (const ServerId candidate : candidates) {
+    const KnownHealth* health = find_health(candidate);
+    if (health == nullptr || health->is_silent) continue;
+    ServerHealth other = *health;
+    // The third replica is probably sending it as many.
+    if (const auto arriving = arriving_counts_.find(candidate);
+        arriving != arriving_counts_.end()) {
+      other.busy_session_count += round_count(2 * arriving->second);
+    }
+    best = std::max(best, {estimate_surplus(own, other), candidate});
+  }
+  load_redirection_credit_ += kBalancingGain * best.first;
+  if (load_redirection_credit_ < 1) return std::nullopt;
+  load_redirection_credit_ -= 1;
+  return best.second;
+}
+
+bool Router::is_degraded_beside(ServerId server, ServerId other) const {
+  const KnownHealth* health = find_health(server);
+  const KnownHealth* other_health = find_health(other);
+  return health != nullptr && other_health != nullptr && should_evacuate(*health, *other_health) &&
+         (health->is_failing || !crowded_servers_.contains(server));
+}
+
+// Without an answering replica, the delay may be a fault that another server does not have.
+bool Router::is_delay_shared(const ServerList& replicas) const {
+  std::size_t answering_count = 0;
+  for (const ServerId server : replicas) {
+    const KnownHealth* health = find_health(server);
+    if (health == nullptr || health->is_failing || health->is_silent) continue;
+    if (server != self_ && !health->is_saturated()) return false;
+    ++answering_count;
+  }
+  return answering_count >= 2;
+}
+
+const KnownHealth* Router::find_health(ServerId server) const {
+  const auto entry = healths_.find(server);
+  return entry == healths_.end() ? nullptr : &entry->second;
+}
+
+std::uint64_t Router::get_redirection_count() const {
+  const std::scoped_lock lock(mutex_);
+  return redirection_count_;
+}
+
+std::uint64_t Router::get_busy_session_seconds() const {
+  const std::scoped_lock lock(mutex_);
+  return busy_session_seconds_;
+}
+
+}  // namespace haul::cluster

@@ -1,0 +1,89 @@
+#include "server/cluster/core/router.h"
+
+#include <gtest/gtest.h>
+
+namespace haul::cluster {
+namespace {
+
+using ingest::SessionActivity;
+
+constexpr ServerHealth kSaturated{.cpu_percent = 100, .busy_session_count = 100};
+
+class RouterTest : public ::testing::Test {
+ protected:
+  // The router is that of the first server, and the other two are alike.
+  void set_healths(const ServerHealth& own, const ServerHealth& other, bool is_silent = false) {
+    const ClusterMap map{.partition_count = 1, .servers = {{"a"}, {"b"}, {"c"}}};
+    router_.set_view(std::make_shared<const Placement>(map),
+                     {{compute_server_id("a"), {own}},
+                      {compute_server_id("b"), {other, is_silent}},
+                      {compute_server_id("c"), {other, is_silent}}});
+  }
+  int count_redirections(int session_count, SessionActivity activity = SessionActivity::kBusy) {
+    int count = 0;
+    while (session_count-- > 0)
+      count += router_.find_route("truck", activity).should_redirect ? 1 : 0;
+    return count;
+  }
+  bool should_stay() { return router_.find_route("truck", SessionActivity::kDelayed).should_stay; }
+
+  Router router_{compute_server_id("a")};
+};
+
+TEST_F(RouterTest, DegradedServerKeepsHalfOfItsRedirectionsForBusySessions) {
+  set_healths({.delay_us = 500'000}, {});
+  EXPECT_EQ(count_redirections(1000, SessionActivity::kIdle), 100);
+  EXPECT_EQ(count_redirections(1000), 100);
+}
+
+TEST_F(RouterTest, SaturatedServerMovesBusySessionsInProportionToItsSurplus) {
+  set_healths(kSaturated, {.cpu_percent = 100, .busy_session_count = 50});
+  EXPECT_EQ(count_redirections(100, SessionActivity::kIdle), 0);
+  EXPECT_NEAR(count_redirections(100), 10, 2);
+  // The sessions that are already moving count, although no health shows them yet.
+  EXPECT_LT(count_redirections(1000), 10);
+  set_healths(kSaturated, {.cpu_percent = 20, .busy_session_count = 100});
+  EXPECT_NEAR(count_redirections(100), 20, 1);
+}
+
+TEST_F(RouterTest, DelayedServerGivesSaturatedOnesItsSessionsGradually) {
+  ServerHealth delayed = kSaturated;
+  delayed.delay_us = 2'000'000;
+  set_healths(delayed, kSaturated);
+  EXPECT_EQ(count_redirections(100, SessionActivity::kIdle), 0);
+  EXPECT_NEAR(count_redirections(100), 12, 1);
+}
+
+TEST_F(RouterTest, ServerThatItsOwnSessionsCongestIsOnlyBalanced) {
+  set_healths({.delay_us = 400'000, .busy_session_count = 600}, {.peak_delay_us = 300});
+  EXPECT_EQ(count_redirections(100, SessionActivity::kIdle), 0);
+  EXPECT_NEAR(count_redirections(600), 75, 1);
+  // The delay fades for seconds after the load has. One that lasts has another cause.
+  for (int view = 1; view <= 40; ++view) {
+    set_healths({.delay_us = 400'000, .busy_session_count = 200}, {.busy_session_count = 200});
+    EXPECT_EQ(count_redirections(100, SessionActivity::kIdle), view < 40 ? 0 : 100) << view;
+  }
+}
+
+TEST_F(RouterTest, LoadMovesNobodyWhereThatCannotHelp) {
+  for (const auto& [own, other] : std::initializer_list<std::pair<ServerHealth, ServerHealth>>{
+           {kSaturated, {.cpu_percent = 97, .busy_session_count = 85}},
+           {{.cpu_percent = 50, .busy_session_count = 100}, {}},
+           {{.cpu_percent = 100, .busy_session_count = 1}, {}},
+           {kSaturated, {.delay_us = 90'000, .peak_delay_us = 90'000}}}) {
+    set_healths(own, other);
+    EXPECT_EQ(count_redirections(1000), 0) << own.cpu_percent << " " << other.cpu_percent;
+  }
+}
+
+TEST_F(RouterTest, DelayedTruckStaysOnlyIfTheOtherReplicasAnswerAndAreSaturated) {
+  set_healths(kSaturated, kSaturated);
+  EXPECT_TRUE(should_stay());
+  set_healths(kSaturated, kSaturated, /*is_silent=*/true);
+  EXPECT_FALSE(should_stay());
+  set_healths(kSaturated, {});
+  EXPECT_FALSE(should_stay());
+}
+
+}  // namespace
+}  // namespace haul::cluster

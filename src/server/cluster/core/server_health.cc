@@ -1,0 +1,72 @@
+#include "server/cluster/core/server_health.h"
+
+#include <algorithm>
+
+namespace haul::cluster {
+namespace {
+
+// Smaller differences are within the delay of an acknowledgement, or cost a truck little.
+constexpr std::uint32_t kDegradedDelayUs = 100'000;
+constexpr std::uint64_t kLoadedDelayUs = 30'000;
+constexpr std::uint32_t kOverloadDelayUs = 1'000'000;  // Equally overloaded servers differ by less.
+constexpr std::uint32_t kSaturatedCpuPercent = 80;
+constexpr std::uint32_t kClearCpuMargin = 20;
+constexpr std::uint32_t kSlightCpuMargin = 5;
+constexpr std::uint32_t kSessionCountOffset = 4;  // So that small counts have no large ratio.
+// Fewer sessions would only take their load to the next server.
+constexpr std::uint32_t kMinSessionSurplus = 3;
+constexpr double kDegradedSurplus = 0.5;
+constexpr double kDelayedSurplus = 0.25;
+
+// The other's peak counts, since news of a rise that all servers share takes time to arrive.
+bool has_longer_delay(const ServerHealth& server, const ServerHealth& other) {
+  return server.delay_us > std::uint64_t{other.peak_delay_us} * 3 / 2 + kLoadedDelayUs;
+}
+
+// A delay that its greater number of sessions explains calls only for balancing.
+bool has_degraded_delay(const ServerHealth& server, const ServerHealth& other) {
+  const double load_ratio = static_cast<double>(server.busy_session_count + kSessionCountOffset) /
+                            (other.busy_session_count + kSessionCountOffset);
+  const std::uint32_t margin_us =
+      other.cpu_percent < kSaturatedCpuPercent ? kDegradedDelayUs : kOverloadDelayUs;
+  return server.delay_us > 3 * std::max(load_ratio, 1.0) * other.peak_delay_us + margin_us;
+}
+
+bool has_busier_cpu(const ServerHealth& server, const ServerHealth& other, std::uint32_t margin) {
+  return server.cpu_percent >= std::max(kSaturatedCpuPercent, other.cpu_percent + margin);
+}
+
+}  // namespace
+
+bool ServerHealth::is_saturated() const {
+  return cpu_percent >= kSaturatedCpuPercent || delay_us >= 2 * kLoadedDelayUs;
+}
+
+// A saturated server would be degraded in turn by all the sessions at once.
+bool should_evacuate(const ServerHealth& server, const ServerHealth& other) {
+  return !other.is_failing && (server.is_failing || (other.cpu_percent < kSaturatedCpuPercent &&
+                                                     has_degraded_delay(server, other)));
+}
+
+double estimate_surplus(const ServerHealth& server, const ServerHealth& other) {
+  if (!server.is_saturated() || other.is_failing) return 0;
+  if (has_degraded_delay(server, other)) return kDegradedSurplus;
+  if (server.busy_session_count < kMinSessionSurplus || has_longer_delay(other, server) ||
+      has_busier_cpu(other, server, kClearCpuMargin)) {
+    return 0;
+  }
+  // While both are fully busy, a difference costs some trucks time, but the cluster no goodput.
+  const std::uint32_t tolerance = has_busier_cpu(server, other, kSlightCpuMargin)
+                                      ? 1
+                                      : other.busy_session_count / 4 + kMinSessionSurplus;
+  if (server.busy_session_count > other.busy_session_count + tolerance) {
+    return 1 - static_cast<double>(other.busy_session_count) / server.busy_session_count;
+  }
+  if (other.is_saturated()) return 0;
+  if (has_busier_cpu(server, other, kClearCpuMargin)) {
+    return 1 - static_cast<double>(other.cpu_percent) / server.cpu_percent;
+  }
+  return has_longer_delay(server, other) ? kDelayedSurplus : 0;
+}
+
+}  // namespace haul::cluster

@@ -1,0 +1,76 @@
+#include "server/cluster/core/wall_clocks.h"
+
+namespace haul::cluster {
+namespace {
+
+constexpr std::int64_t kMaxClockLagSeconds = 60;
+
+// A link keeps its last reading for good, also of a server that has left the cluster and stopped.
+bool is_voter(const Context& context, ServerId peer) {
+  if (!context.placement) return true;
+  const ServerEntry* server = context.placement->find_server(peer);
+  return server != nullptr && server->is_voter();
+}
+
+// In ascending order. A peer may know the clock of a server that this one has never reached, and
+// `subtracts_leads` applies that knowledge.
+std::vector<std::int64_t> list_clock_times(const Context& context, bool subtracts_leads) {
+  std::vector<std::int64_t> times{context.store.get_unix_seconds()};
+  for (const ServerId peer : context.links.list_peers()) {
+    if (!is_voter(context, peer)) continue;
+    const PeerLink& link = *context.links.find_link(peer);
+    if (const auto seconds = link.estimate_unix_seconds(context.now)) {
+      const std::int64_t lead_seconds =
+          subtracts_leads ? std::max<std::int64_t>(link.get_condition().clock_lead_seconds, 0) : 0;
+      times.push_back(*seconds - lead_seconds);
+    }
+  }
+  std::ranges::sort(times);
+  return times;
+}
+
+// Those whose frames have no wall clock, as in 0.2.0.
+std::ptrdiff_t count_voters_without_clock(const Context& context) {
+  return std::ranges::count_if(context.links.list_peers(), [&](ServerId peer) {
+    const PeerLink& link = *context.links.find_link(peer);
+    return is_voter(context, peer) && link.get_condition_time() != TimePoint() &&
+           !link.estimate_unix_seconds(context.now);
+  });
+}
+
+std::int64_t select_upper_median(const std::vector<std::int64_t>& times) {
+  return times[times.size() / 2];
+}
+
+}  // namespace
+
+std::int64_t estimate_lower_median_unix_seconds(const Context& context) {
+  const std::vector<std::int64_t> times = list_clock_times(context, /*subtracts_leads=*/false);
+  return times[(times.size() - 1) / 2];
+}
+
+std::int64_t estimate_clock_lead_seconds(const Context& context) {
+  const std::int64_t lead_seconds =
+      context.store.get_unix_seconds() -
+      select_upper_median(list_clock_times(context, /*subtracts_leads=*/false));
+  return lead_seconds > kMaxClockLagSeconds ? lead_seconds : 0;
+}
+
+std::int64_t estimate_save_unix_seconds(const Context& context) {
+  const std::int64_t own_seconds = context.store.get_unix_seconds();
+  const std::int64_t median_seconds =
+      select_upper_median(list_clock_times(context, /*subtracts_leads=*/true));
+  return std::abs(median_seconds - own_seconds) > kMaxClockLagSeconds ? median_seconds
+                                                                      : own_seconds;
+}
+
+bool has_clock_majority(const Context& context) {
+  if (!context.placement) return false;
+  const std::vector<std::int64_t> times = list_clock_times(context, /*subtracts_leads=*/true);
+  const std::int64_t max_seconds = estimate_save_unix_seconds(context) + kMaxClockLagSeconds;
+  const std::ptrdiff_t clock_count = std::ranges::upper_bound(times, max_seconds) - times.begin();
+  return 2 * (clock_count + count_voters_without_clock(context)) >
+         std::ranges::count_if(context.placement->get_map().servers, &ServerEntry::is_voter);
+}
+
+}  // namespace haul::cluster

@@ -1,0 +1,327 @@
+#include "server/cluster/map/supervision.h"
+
+#include <fmt/format.h>
+
+#include "server/cluster/map/map_holders.h"
+
+namespace haul::cluster {
+namespace {
+
+// The share of a receiver's free space that a handoff may take.
+constexpr double kMaxFreeSpaceFraction = 0.8;
+
+// The receivers in the running handoff whose report has another epoch in `field`.
+std::vector<std::string> list_lagging_receivers(const ClusterMap& map, const ServerReports& reports,
+                                                std::uint64_t ServerReport::*field) {
+  if (map.find_handoff_server() == nullptr) return {};
+  const Placement placement(map);
+  std::set<ServerId> gaining_servers;
+  for (const ReplicaSet& replicas : placement.get_partitions()) {
+    for (const ServerId server : replicas.servers) {
+      if (replicas.is_gaining(server)) gaining_servers.insert(server);
+    }
+  }
+  std::vector<std::string> names;
+  for (const ServerEntry& server : map.servers) {
+    const auto report = reports.find(server.name);
+    if (gaining_servers.contains(compute_server_id(server.name)) &&
+        (report == reports.end() || report->second.*field != map.epoch)) {
+      names.push_back(server.name);
+    }
+  }
+  return names;
+}
+
+Expected<> require_merged_handoff(const ClusterMap& map, const ServerReports& reports,
+                                  std::string_view changed_name) {
+  // The merge may be waiting for a missing member, whose replacement needs this change.
+  if (!list_missing_servers(map, reports).empty()) return {};
+  for (const std::string& name :
+       list_lagging_receivers(map, reports, &ServerReport::merged_epoch)) {
+    if (name == changed_name || !is_alive(reports, name)) continue;
+    return make_error(ErrorCause::kUnavailable,
+                      "the handoff for server {} is still running, and {} has not merged its "
+                      "records yet; only its cancellation can start now",
+                      map.find_handoff_server()->name, name);
+  }
+  return {};
+}
+
+// Without a fence, the new server would answer no query for the partitions that it takes.
+Expected<> require_fence(const ClusterMap& next, const ServerReports& reports) {
+  MapHolders holders(std::make_shared<const Placement>(next));
+  for (const auto& [name, report] : reports) {
+    if (report.is_alive) holders.add_holder(compute_server_id(name));
+  }
+  if (holders.has_fence()) return {};
+  return make_error(ErrorCause::kUnavailable,
+                    "too few members are alive for an addition; start {}, even on an empty disk, "
+                    "or declare a lost one with --replace-lost",
+                    fmt::join(list_missing_servers(next, reports), " or "));
+}
+
+// Some partitions. Those that no server reports as large are assumed to be of equal size.
+struct PartitionTotal {
+  double count = 0;
+  double large_bytes = 0;
+
+  void add_partition(std::uint64_t reported_bytes) {
+    ++count;
+    large_bytes += static_cast<double>(reported_bytes);
+  }
+  [[nodiscard]] double estimate_bytes(double mean_bytes) const {
+    return large_bytes + count * mean_bytes;
+  }
+};
+
+const ServerList& get_holders(const ReplicaSet& replicas) {
+  return replicas.is_moving() ? replicas.earlier_sets.back().servers : replicas.servers;
+}
+
+std::map<PartitionIndex, std::uint64_t> merge_large_partitions(const ServerReports& reports) {
+  std::map<PartitionIndex, std::uint64_t> sizes;
+  for (const auto& [name, report] : reports) {
+    if (!report.space) continue;
+    for (const auto& [partition, byte_count] : report.space->large_partition_bytes) {
+      sizes[partition] = std::max(sizes[partition], byte_count);
+    }
+  }
+  return sizes;
+}
+
+// What `server` has of the large partitions that it gains, such as the copies of an earlier handoff
+// that it has not yet deleted. With `is_drained`, its small partitions are all such copies, which
+// it either gains again or deletes.
+double count_retained_bytes(const Placement& placement, ServerId server, const DiskSpace& space,
+                            bool is_drained) {
+  double retained_bytes = 0;
+  auto small_partition_bytes = static_cast<double>(space.stored_bytes);
+  for (const auto& [partition, byte_count] : space.large_partition_bytes) {
+    small_partition_bytes -= static_cast<double>(byte_count);
+    if (partition >= placement.get_partitions().size()) continue;
+    const ReplicaSet& replicas = placement.get_partitions()[partition];
+    if (std::ranges::count(replicas.servers, server) >
+        std::ranges::count(get_holders(replicas), server)) {
+      retained_bytes += static_cast<double>(byte_count);
+    }
+  }
+  return retained_bytes + (is_drained ? std::max(small_partition_bytes, 0.0) : 0.0);
+}
+
+Expected<> require_space(const ClusterMap& map, const ClusterMap& next,
+                         const ServerReports& reports) {
+  std::map<ServerId, PartitionTotal> held;
+  std::map<ServerId, PartitionTotal> gained;
+  std::map<PartitionIndex, std::uint64_t> large_sizes = merge_large_partitions(reports);
+  const Placement placement(next);
+  for (PartitionIndex partition = 0; partition < next.partition_count; ++partition) {
+    const ReplicaSet& replicas = placement.get_partitions()[partition];
+    const ServerList& holders = get_holders(replicas);
+    for (const ServerId server : holders) held[server].add_partition(large_sizes[partition]);
+    for (const ServerId server : replicas.servers) {
+      if (std::ranges::count(holders, server) == 0) {
+        gained[server].add_partition(large_sizes[partition]);
+      }
+    }
+  }
+  double other_bytes = 0;
+  double held_count = 0;
+  for (const auto& [name, report] : reports) {
+    const PartitionTotal& total = held[compute_server_id(name)];
+    if (!report.space || total.count == 0) continue;
+    other_bytes +=
+        std::max(static_cast<double>(report.space->stored_bytes) - total.large_bytes, 0.0);
+    held_count += total.count;
+  }
+  const double mean_bytes = other_bytes / std::max(held_count, 1.0);
+  for (const auto& [name, report] : reports) {
+    const ServerId server = compute_server_id(name);
+    if (!report.space) continue;
+    // What it has beyond its share has come with the running handoff.
+    const double surplus_bytes =
+        static_cast<double>(report.space->stored_bytes) - held[server].estimate_bytes(mean_bytes);
+    const double received_bytes =
+        std::max(map.find_handoff_server() != nullptr ? surplus_bytes : 0.0,
+                 count_retained_bytes(placement, server, *report.space, held[server].count == 0));
+    const double needed_bytes = gained[server].estimate_bytes(mean_bytes) - received_bytes;
+    if (needed_bytes > kMaxFreeSpaceFraction * static_cast<double>(report.space->free_bytes) &&
+        (name == next.find_handoff_server()->name || !next.find_handoff_server()->is_member())) {
+      return make_error(ErrorCause::kNoSpace,
+                        "server {} would receive about {:.0f} bytes, but has free_bytes={}; add a "
+                        "server with more space first",
+                        name, needed_bytes, report.space->free_bytes);
+    }
+  }
+  return {};
+}
+
+Expected<ClusterMap> check_handoff(const ClusterMap& map, Expected<ClusterMap> next,
+                                   const ServerReports& reports) {
+  if (!next || next->epoch == map.epoch) return next;
+  const ServerEntry& server = *next->find_handoff_server();
+  const ServerEntry* running = map.find_handoff_server();
+  if (running != nullptr && running->name == server.name) return next;
+  if (server.state == ServerState::kLost) return next;
+  HAUL_TRY(require_merged_handoff(map, reports, server.name));
+  HAUL_TRY(require_space(map, *next, reports));
+  return next;
+}
+
+// The handoff may be waiting for a missing member, so the limit must not prevent its drain.
+Expected<ClusterMap> check_change_count(const ClusterMap& map, Expected<ClusterMap> next,
+                                        const ServerReports& reports) {
+  if (!next || next->epoch == map.epoch ||
+      next->interrupted_handoffs.size() <= kInterruptedHandoffSoftLimit) {
+    return next;
+  }
+  if (list_missing_servers(*next, reports).size() >= list_missing_servers(map, reports).size()) {
+    return make_error(ErrorCause::kUnavailable,
+                      "the running handoff has reached its limit of {} changes; until it ends, "
+                      "only a member without a lease can be drained or replaced",
+                      kInterruptedHandoffSoftLimit);
+  }
+  for (const auto& [name, report] : reports) {
+    if (!report.is_alive || !report.needs_upgrade) continue;
+    return make_error(ErrorCause::kUnavailable,
+                      "the running handoff has reached its limit of {} changes; upgrade server {} "
+                      "to exceed it",
+                      kInterruptedHandoffSoftLimit, name);
+  }
+  return next;
+}
+
+// An earlier run of the same command may have done it.
+Expected<ClusterMap> declare_lost(ClusterMap map, std::string_view name) {
+  const ServerEntry* server = map.find_server(name);
+  if (name.empty() || (server != nullptr && !server->is_member() && !map.is_leaving(name))) {
+    return map;
+  }
+  return drain_server(std::move(map), name, /*is_lost=*/true);
+}
+
+Expected<> require_no_needed_copy(const ClusterMap& map, const ServerReports& reports,
+                                  std::string_view name) {
+  std::set<ServerId> scanned_servers;
+  for (const auto& [reporter, report] : reports) {
+    // A stopped server's last report outlives its handoff, whose receivers now report instead.
+    const ServerEntry* server = map.find_server(reporter);
+    if (server == nullptr || server->state == ServerState::kDrained) continue;
+    if (!report.is_first_scan_running) scanned_servers.insert(compute_server_id(reporter));
+    if (!report.needed_holders.contains(compute_server_id(name))) continue;
+    return make_error(ErrorCause::kUnavailable,
+                      "server {} stays in the map: {} lacks bytes that the handoff could not read "
+                      "from it. Make its disk readable, or send again or remove the uploads that "
+                      "`haul list` shows with `one copy` or that `haul status` of {} names; "
+                      "--lost accepts their loss",
+                      name, reporter, reporter);
+  }
+  const Placement placement(map);
+  for (const ReplicaSet& replicas : placement.get_partitions()) {
+    if (std::ranges::any_of(replicas.servers,
+                            [&](ServerId id) { return scanned_servers.contains(id); })) {
+      continue;
+    }
+    return make_error(ErrorCause::kUnavailable,
+                      "server {} stays in the map until {} or another replica of its partitions "
+                      "has started and scanned its index",
+                      name, placement.find_server(replicas.servers.front())->name);
+  }
+  return {};
+}
+
+}  // namespace
+
+bool is_alive(const ServerReports& reports, std::string_view name) {
+  const auto report = reports.find(name);
+  return report != reports.end() && report->second.is_alive;
+}
+
+std::vector<std::string> list_missing_servers(const ClusterMap& map, const ServerReports& reports) {
+  std::vector<std::string> names;
+  for (const ServerEntry& server : map.servers) {
+    if (server.is_member() && !is_alive(reports, server.name)) names.push_back(server.name);
+  }
+  return names;
+}
+
+bool is_partition_suspected(const ClusterMap& map, const ServerReports& reports) {
+  const auto missing_count = std::ssize(list_missing_servers(map, reports));
+  return missing_count > 1 &&
+         missing_count * 10 > std::ranges::count_if(map.servers, &ServerEntry::is_member);
+}
+
+std::vector<std::string> list_unfinished_servers(const ClusterMap& map,
+                                                 const ServerReports& reports) {
+  return list_lagging_receivers(map, reports, &ServerReport::finished_epoch);
+}
+
+Expected<ClusterMap> plan_addition(const ClusterMap& map, const ServerReports& reports,
+                                   const ServerEntry& server, std::string_view lost_name) {
+  if (lost_name == server.name) {
+    return make_error(ErrorCause::kInvalidArgument, "server {} cannot replace itself", server.name);
+  }
+  const auto add_lost_declaration = [&](ClusterMap next) {
+    return check_change_count(map, declare_lost(std::move(next), lost_name), reports);
+  };
+  const ServerEntry* existing = map.find_server(server.name);
+  if (existing != nullptr && existing->zone == server.zone) {
+    // A server at another address than the map's holds no lease.
+    if (existing->listen_address != server.listen_address ||
+        existing->peer_address != server.peer_address || existing->aliases != server.aliases) {
+      Expected<ClusterMap> next = change_addresses(map, server);
+      return next && existing->is_member() ? add_lost_declaration(std::move(*next)) : next;
+    }
+    if (existing->is_member()) return add_lost_declaration(map);
+  }
+  if (!is_alive(reports, server.name)) {
+    return make_error(ErrorCause::kUnavailable,
+                      "server {} has no lease in etcd; start it before adding it", server.name);
+  }
+  Expected<ClusterMap> next = check_handoff(map, add_server(map, server), reports);
+  if (next) next = add_lost_declaration(*next);
+  if (next && !map.is_leaving(server.name)) HAUL_TRY(require_fence(*next, reports));
+  return next;
+}
+
+Expected<ClusterMap> plan_drain(const ClusterMap& map, const ServerReports& reports,
+                                std::string_view name, bool is_lost) {
+  return check_change_count(map, check_handoff(map, drain_server(map, name, is_lost), reports),
+                            reports);
+}
+
+Expected<ClusterMap> plan_removal(const ClusterMap& map, const ServerReports& reports,
+                                  std::string_view name, bool is_lost) {
+  Expected<ClusterMap> next = erase_server(map, name);
+  if (next && !is_lost) HAUL_TRY(require_no_needed_copy(map, reports, name));
+  return next;
+}
+
+std::optional<ClusterMap> plan_automatic_change(const ClusterMap& map, const ServerReports& reports,
+                                                bool may_replace) {
+  const std::vector<std::string> unfinished = list_unfinished_servers(map, reports);
+  if (map.find_handoff_server() != nullptr && unfinished.empty()) return finish_handoff(map);
+  if (!may_replace || is_partition_suspected(map, reports) ||
+      std::ranges::any_of(unfinished, std::bind_front(is_alive, std::cref(reports)))) {
+    return std::nullopt;
+  }
+  for (const std::string& name : list_missing_servers(map, reports)) {
+    if (reports.contains(name)) continue;
+    if (Expected<ClusterMap> next = plan_drain(map, reports, name, false)) return std::move(*next);
+  }
+  return std::nullopt;
+}
+
+bool ReplacementTimer::take_turn(TimePoint now, const ClusterMap& map,
+                                 const ServerReports& reports) {
+  ServerReports continuously_alive = reports;
+  std::erase_if(continuously_alive, [&](const auto& entry) {
+    const auto previous = previous_reports_.find(entry.first);
+    return previous == previous_reports_.end() || !previous->second.is_alive ||
+           previous->second.alive_revision != entry.second.alive_revision;
+  });
+  previous_reports_ = reports;
+  if (!start_time_ || is_partition_suspected(map, continuously_alive)) start_time_ = now;
+  return now - *start_time_ >= timeout_;
+}
+
+}  // namespace haul::cluster

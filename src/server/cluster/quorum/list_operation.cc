@@ -1,0 +1,380 @@
+#include "server/cluster/quorum/list_operation.h"
+
+namespace haul::cluster {
+namespace {
+
+// Between the questions to a server whose answer did not suffice.
+constexpr Duration kPollInterval = 250ms;
+constexpr Duration kPeerCheckTimeout = 2s;
+// ListScope::kEveryServer waits this long for a server that is not silent.
+constexpr Duration kLastServerTimeout = 3s;
+
+// Delivers a page once the write-backs for its versions have ended.
+struct PageBuilder {
+  VersionPage page;
+  Callback<VersionPage> callback;
+  std::size_t pending_count = 1;
+  std::optional<Error> error;
+
+  void set_result(std::size_t index, Expected<CommittedVersion, SyncFailure> result) {
+    ListedVersion& version = page.versions[index];
+    if (result) {
+      version.committed = std::move(*result);
+    } else if (const std::optional<CommittedVersion>& unreplicated = result.error().unreplicated) {
+      version.committed = *unreplicated;
+      version.write_back_failure = result.error().error;
+    } else {
+      error = result.error().error;
+    }
+    finish_version();
+  }
+
+  void finish_version() {
+    if (--pending_count > 0) return;
+    callback(error ? Expected<VersionPage>(make_unexpected(*error)) : std::move(page));
+  }
+};
+
+class ListOperation final : public Operation {
+ public:
+  ListOperation(Context& context, ListRequest request, GoalSelector select_goal,
+                Callback<VersionPage> callback, ListScope scope)
+      : Operation(context),
+        scope_(scope),
+        start_time_(context.now),
+        request_(std::move(request)),
+        select_goal_(std::move(select_goal)),
+        callback_(std::move(callback)),
+        expiry_time_(context.now + context.config.operation_timeout) {
+    request_.limit = std::clamp<std::uint32_t>(request_.limit, 1, storage::kMaxPageSize);
+  }
+
+  void send_requests() override {
+    const Placement& placement = *context_.placement;
+    servers_.clear();
+    if (request_.truck) {
+      for (const ServerId server : placement.get_replicas(*request_.truck).servers)
+        servers_[server];
+    } else {
+      for (const ServerEntry& server : placement.get_map().servers) {
+        if (server.is_member()) servers_[compute_server_id(server.name)];
+      }
+    }
+    // After a handoff, any server may have a copy that it will offer to the replicas.
+    if (scope_ == ListScope::kEveryServer && placement.get_map().epoch > 1) {
+      for (const ServerEntry& server : placement.get_map().servers) {
+        if (server.state != ServerState::kLost) servers_[compute_server_id(server.name)];
+      }
+    }
+    reply_counts_.clear();
+    uncovered_count_ = request_.truck ? 1 : placement.get_map().partition_count;
+    for (const auto& entry : servers_) ask_server(entry.first);
+    start_timer(kPollInterval);
+  }
+
+  void resend_request(ServerId peer) override {
+    const auto server = servers_.find(peer);
+    if (server != servers_.end() && server->second.is_awaited) ask_server(peer);
+  }
+
+  void handle_reply(ServerId sender, MessageBody& body) override {
+    auto* reply = std::get_if<ListReply>(&body);
+    const auto server = servers_.find(sender);
+    if (reply == nullptr || server == servers_.end()) return;
+    if (const std::optional<Error> error = context_.find_suspension()) {
+      finish();
+      return callback_(make_unexpected(*error));
+    }
+    const std::size_t quorum_size =
+        get_quorum_size(context_.placement->get_partitions().front().servers.size());
+    for (const PartitionIndex partition : server->second.reply.current_partitions) {
+      if (reply_counts_[partition]-- == quorum_size) ++uncovered_count_;
+    }
+    for (const PartitionIndex partition : reply->current_partitions) {
+      if (++reply_counts_[partition] == quorum_size) --uncovered_count_;
+    }
+    server->second = {.has_answered = true, .reply = std::move(*reply)};
+    if (has_enough_replies()) build_page();
+  }
+
+  void handle_timeout() override {
+    if (context_.placement && has_enough_replies()) return build_page();
+    if (context_.now < expiry_time_) {
+      for (const auto& [id, server] : servers_) {
+        if (!server.is_awaited && is_stale(id, server.reply)) ask_server(id);
+      }
+      return start_timer(kPollInterval);
+    }
+    finish();
+    const auto answer_count = std::ranges::count_if(
+        servers_, [](const auto& entry) { return entry.second.has_answered; });
+    callback_(make_unexpected(context_.make_unavailable_error(fmt::format(
+        "fewer than two current replicas answer for {} partitions ({} of {} servers answered)",
+        uncovered_count_, answer_count, servers_.size()))));
+  }
+
+ private:
+  using KeyReference = std::reference_wrapper<const VersionKey>;
+
+  struct Server {
+    bool is_awaited = false;
+    bool has_answered = false;
+    ListReply reply;
+    std::size_t copy_index = 0;  // build_quorum() has passed the earlier copies.
+  };
+
+  void ask_server(ServerId server) {
+    // Each server holds about kReplicaCount / server count of a page.
+    ListRequest request = request_;
+    request.limit =
+        std::min(request_.limit,
+                 static_cast<std::uint32_t>(request_.limit * kReplicaCount / servers_.size() + 32));
+    servers_[server].is_awaited = true;
+    context_.send_message(server, get_id(), std::move(request));
+  }
+
+  // True if `reply` leaves out one of the server's partitions.
+  [[nodiscard]] bool is_stale(ServerId server, const ListReply& reply) const {
+    const auto is_own = [&](const ReplicaSet& replicas) { return replicas.contains(server); };
+    const Placement& placement = *context_.placement;
+    if (request_.truck) {
+      return reply.current_partitions.empty() && is_own(placement.get_replicas(*request_.truck));
+    }
+    return std::ssize(reply.current_partitions) <
+           std::ranges::count_if(placement.get_partitions(), is_own);
+  }
+
+  [[nodiscard]] bool has_enough_replies() const {
+    if (uncovered_count_ > 0) return false;
+    return scope_ == ListScope::kQuorum || context_.now - start_time_ >= kLastServerTimeout ||
+           std::ranges::all_of(servers_, [&](const auto& entry) {
+             return entry.second.has_answered || context_.is_silent(entry.first);
+           });
+  }
+
+  // A reply leaves out the partitions from which its server departs.
+  [[nodiscard]] std::vector<std::string> list_missing_servers() const {
+    const Placement& placement = *context_.placement;
+    const std::span<const ReplicaSet> partitions =
+        request_.truck ? std::span(&placement.get_replicas(*request_.truck), 1)
+                       : std::span(placement.get_partitions());
+    std::set<ServerId> departing_servers;
+    for (const ReplicaSet& replicas : partitions) {
+      departing_servers.insert(replicas.departing.begin(), replicas.departing.end());
+    }
+    const bool is_unverified = is_archive_unverified();
+    std::vector<std::string> names;
+    for (const auto& [id, server] : servers_) {
+      if (!server.has_answered || is_stale(id, server.reply) || departing_servers.contains(id) ||
+          context_.has_lost_data(id) || server.reply.is_archive_check_pending || is_unverified) {
+        names.push_back(context_.get_server_name(id));
+      }
+    }
+    return names;
+  }
+
+  // One server suffices, so that a new or misconfigured one stops no query.
+  [[nodiscard]] bool is_archive_unverified() const {
+    return std::ranges::all_of(servers_, [](const auto& entry) {
+      return !entry.second.has_answered || entry.second.reply.is_archive_unverified;
+    });
+  }
+
+  [[nodiscard]] std::optional<Error> find_history_error() const {
+    if (is_archive_unverified()) {
+      return Error{ErrorCause::kUnavailable,
+                   "the export target has not confirmed the cluster id, so exported files may be "
+                   "unknown; see the servers' status"};
+    }
+    for (const auto& [id, server] : servers_) {
+      if (!server.reply.is_archive_check_pending) continue;
+      return Error{ErrorCause::kUnavailable,
+                   fmt::format("server {} has not read the export target since its start, so "
+                               "exported files may be unknown; see its status",
+                               context_.get_server_name(id))};
+    }
+    return context_.find_data_loss(request_.truck);
+  }
+
+  void collect_current_attempts(VersionPage& page) const {
+    const auto is_pending = [](const auto& entry) {
+      return entry.second.reply.is_archive_check_pending;
+    };
+    if (std::ranges::none_of(servers_, is_pending)) return;
+    auto& attempts = page.current_attempts.emplace();
+    for (const auto& [id, server] : servers_) {
+      for (const ListedCopy& listed : server.reply.copies) {
+        if (listed.unchecked_ordinal.is_assigned())
+          attempts.emplace(listed.key, listed.unchecked_ordinal);
+      }
+    }
+  }
+
+  // The keys up to the point that every reply reaches, which becomes `next`.
+  std::vector<KeyReference> collect_keys(std::optional<VersionKey>& next) const {
+    for (const auto& [id, server] : servers_) {
+      const std::optional<VersionKey>& end = server.reply.next;
+      if (end && (!next || *end < *next)) next = end;
+    }
+    const auto get_key = [](KeyReference key) -> const VersionKey& { return key; };
+    std::vector<KeyReference> keys;
+    for (const auto& [id, server] : servers_) {
+      const std::size_t merged_count = keys.size();
+      for (const ListedCopy& listed : server.reply.copies) {
+        if (!next || listed.key <= *next) keys.emplace_back(listed.key);
+      }
+      std::ranges::inplace_merge(keys, keys.begin() + merged_count, {}, get_key);
+    }
+    keys.erase(std::ranges::unique(keys, {}, get_key).begin(), keys.end());
+    if (keys.size() > request_.limit) {
+      keys.erase(keys.begin() + request_.limit, keys.end());
+      next = keys.back();
+    }
+    return keys;
+  }
+
+  // Moves the copies out of the replies. The keys of successive calls must ascend.
+  ReadQuorum build_quorum(const VersionKey& key) {
+    const PartitionIndex partition = context_.placement->get_partition(key.truck);
+    const ReplicaSet& replicas = context_.placement->get_partitions()[partition];
+    const std::size_t replica_count = replicas.servers.size();
+    ReadQuorum quorum(replica_count, replica_count + replicas.departing.size());
+    for (std::size_t rank = 0; rank < replica_count; ++rank) {
+      Server& server = servers_.at(replicas.servers[rank]);
+      ListReply& reply = server.reply;
+      if (!std::ranges::binary_search(reply.current_partitions, partition)) continue;
+      ReplicaStanding standing{.is_current = true, .may_commit = true};
+      for (std::size_t other = 0; other < replica_count; ++other) {
+        standing.set_incarnation(other,
+                                 find_incarnation(reply.incarnations, replicas.servers[other]));
+      }
+      std::size_t& index = server.copy_index;
+      while (index < reply.copies.size() && reply.copies[index].key < key) ++index;
+      const bool is_listed = index < reply.copies.size() && reply.copies[index].key == key;
+      quorum.add_reply(rank, standing,
+                       is_listed ? std::move(reply.copies[index++].copy) : CopyStatus{});
+    }
+    return quorum;
+  }
+
+  void build_page() {
+    finish();
+    const auto builder = std::make_shared<PageBuilder>();
+    if (scope_ == ListScope::kEveryServer) builder->page.missing_servers = list_missing_servers();
+    builder->page.history_error = find_history_error();
+    collect_current_attempts(builder->page);
+    builder->callback = std::move(callback_);
+    builder->page.versions.reserve(request_.limit);
+    for (const VersionKey& key : collect_keys(builder->page.next)) {
+      const ReadQuorum quorum = build_quorum(key);
+      const UploadState merged = quorum.get_merged_state();
+      const std::optional<SyncGoal> goal = select_goal_(key, merged);
+      if (!goal) continue;
+      const std::size_t index = builder->page.versions.size();
+      builder->page.versions.push_back({key});
+      ++builder->pending_count;
+      if (scope_ == ListScope::kEveryServer && !quorum.is_committed(merged)) {
+        commit_state(context_, key, merged,
+                     [&context = context_, key, goal, builder, index](const Expected<>& result) {
+                       if (!result) {
+                         return builder->set_result(index,
+                                                    make_unexpected(SyncFailure{result.error()}));
+                       }
+                       read_version(context, key, *goal,
+                                    std::bind_front(&PageBuilder::set_result, builder, index));
+                     });
+      } else if (auto version = quorum.find_committed_version(goal != SyncGoal::kState)) {
+        builder->set_result(index, std::move(*version));
+      } else {
+        read_version(context_, key, *goal,
+                     std::bind_front(&PageBuilder::set_result, builder, index));
+      }
+    }
+    builder->finish_version();
+  }
+
+  const ListScope scope_;
+  const TimePoint start_time_;
+  ListRequest request_;
+  GoalSelector select_goal_;
+  Callback<VersionPage> callback_;
+  const TimePoint expiry_time_;
+  std::map<ServerId, Server> servers_;
+  std::map<PartitionIndex, std::size_t> reply_counts_;
+  std::size_t uncovered_count_ = 0;
+};
+
+void collect_pages(Context& context, const ListRequest& request, const GoalSelector& select_goal,
+                   VersionPage result, Callback<VersionPage> callback) {
+  auto handle_page = [&context, next_request = request, select_goal, result = std::move(result),
+                      callback = std::move(callback)](Expected<VersionPage> page) mutable {
+    if (!page) return callback(make_unexpected(page.error()));
+    std::ranges::move(page->versions, std::back_inserter(result.versions));
+    if (page->history_error) result.history_error = page->history_error;
+    if (page->current_attempts) {
+      if (result.current_attempts) page->current_attempts->merge(*result.current_attempts);
+      result.current_attempts = std::move(page->current_attempts);
+    }
+    if (!page->next) return callback(std::move(result));
+    next_request.after = page->next;
+    collect_pages(context, next_request, select_goal, std::move(result), std::move(callback));
+  };
+  list_page(context, request, select_goal, std::move(handle_page));
+}
+
+bool awaits_peer_check(const Context& context) {
+  return !context.condition.is_rebuilding && context.find_suspension() &&
+         std::ranges::any_of(context.rebuilding_peers, [&](ServerId peer) {
+           return context.links.find_link(peer)->get_condition().is_rebuild_local;
+         });
+}
+
+// A member that starts late may begin its archive check after this server has reported readiness.
+class PeerCheckWait final : public Operation {
+ public:
+  PeerCheckWait(Context& context, Context::Event callback)
+      : Operation(context),
+        callback_(std::move(callback)),
+        expiry_time_(context.now + kPeerCheckTimeout) {}
+
+  void send_requests() override { start_timer(kPollInterval); }
+  void resend_request(ServerId /*peer*/) override {}
+  void handle_reply(ServerId /*sender*/, MessageBody& /*body*/) override {}
+
+  void handle_timeout() override {
+    if (context_.now < expiry_time_ && awaits_peer_check(context_))
+      return start_timer(kPollInterval);
+    finish();
+    callback_();
+  }
+
+ private:
+  Context::Event callback_;
+  TimePoint expiry_time_;
+};
+
+}  // namespace
+
+void list_page(Context& context, ListRequest request, GoalSelector select_goal,
+               Callback<VersionPage> callback, ListScope scope) {
+  auto start_listing = [&context, request = std::move(request),
+                        select_goal = std::move(select_goal), callback = std::move(callback),
+                        scope]() mutable {
+    if (const std::optional<Error> error = context.find_suspension()) {
+      return callback(make_unexpected(*error));
+    }
+    context.start_operation(std::make_unique<ListOperation>(
+        context, std::move(request), std::move(select_goal), std::move(callback), scope));
+  };
+  if (!awaits_peer_check(context)) return start_listing();
+  context.start_operation(std::make_unique<PeerCheckWait>(context, std::move(start_listing)));
+}
+
+void list_versions(Context& context, std::string truck, std::string name,
+                   const GoalSelector& select_goal, Callback<VersionPage> callback) {
+  collect_pages(
+      context, {.truck = std::move(truck), .name = std::move(name), .limit = storage::kMaxPageSize},
+      select_goal, {}, std::move(callback));
+}
+
+}  // namespace haul::cluster

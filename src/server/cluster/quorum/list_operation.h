@@ -1,0 +1,43 @@
+// Lists versions, tombstones included, from two current replicas of each partition.
+#pragma once
+
+#include "server/cluster/quorum/sync_operation.h"
+
+namespace haul::cluster {
+
+struct ListedVersion {
+  VersionKey key;
+  CommittedVersion committed;
+  // If set, `committed` is on one replica only, and this is why no other has taken it.
+  std::optional<Error> write_back_failure;
+};
+
+struct VersionPage {
+  std::vector<ListedVersion> versions;
+  std::optional<VersionKey> next;
+  std::vector<std::string> missing_servers;  // Only with ListScope::kEveryServer.
+  std::optional<Error> history_error;        // Set if a version may exist that no replica knows.
+  // Set, with `history_error`, while an archive check is pending: the attempts that trucks have
+  // opened since a replica's start. Other hosts may have replaced or removed any other.
+  std::optional<std::set<std::pair<VersionKey, upload::Ordinal>>> current_attempts;
+};
+
+// What the caller needs of a version, given the merged states of its replicas. Empty to omit it, so
+// that its write-back cannot delay or fail the others.
+using GoalSelector = std::function<std::optional<SyncGoal>(const VersionKey&, const UploadState&)>;
+
+enum class ListScope : std::uint8_t {
+  kQuorum,
+  // Also commits the states that only one replica has, and names the servers that may have more.
+  kEveryServer,
+};
+
+// Returns one page. Where the replicas differ, it first writes back.
+void list_page(Context& context, ListRequest request, GoalSelector select_goal,
+               Callback<VersionPage> callback, ListScope scope = ListScope::kQuorum);
+
+// Returns every selected version of one name, as one page.
+void list_versions(Context& context, std::string truck, std::string name,
+                   const GoalSelector& select_goal, Callback<VersionPage> callback);
+
+}  // namespace haul::cluster

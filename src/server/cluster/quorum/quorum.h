@@ -1,0 +1,28 @@
+// The rule that every commit, reservation and write-back shares.
+#pragma once
+
+#include "server/cluster/core/messages.h"
+
+namespace haul::cluster {
+
+inline std::size_t get_quorum_size(std::size_t replica_count) { return replica_count / 2 + 1; }
+
+// Calls `visitor(first, second)` with the ranks of each quorum. A single server is its own pair.
+template <typename Visitor>
+void visit_quorums(std::size_t replica_count, Visitor visitor) {
+  if (replica_count == 1) visitor(std::size_t{0}, std::size_t{0});
+  for (std::size_t first = 0; first < replica_count; ++first) {
+    for (std::size_t second = first + 1; second < replica_count; ++second) visitor(first, second);
+  }
+}
+
+// Two replies count together only if each knows the other's incarnation. Otherwise one sender may
+// have lost its disk after replying, and caught up from the other before that one synced.
+inline bool can_commit_together(std::size_t first, const ReplicaStanding& first_standing,
+                                std::size_t second, const ReplicaStanding& second_standing) {
+  return first_standing.may_commit && second_standing.may_commit &&
+         first_standing.get_incarnation(first) == second_standing.get_incarnation(first) &&
+         first_standing.get_incarnation(second) == second_standing.get_incarnation(second);
+}
+
+}  // namespace haul::cluster

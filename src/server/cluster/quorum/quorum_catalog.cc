@@ -1,0 +1,182 @@
+#include "server/cluster/quorum/quorum_catalog.h"
+
+#include "server/cluster/quorum/compared_read.h"
+#include "server/cluster/quorum/list_operation.h"
+#include "server/cluster/quorum/read_operation.h"
+#include "server/cluster/quorum/removal.h"
+
+namespace haul::cluster {
+namespace {
+
+using catalog::CatalogEntry;
+using Versions = std::vector<ListedVersion>;
+
+std::optional<SyncGoal> require_bytes_if(bool is_selected) {
+  return is_selected ? std::optional(SyncGoal::kBytes) : std::nullopt;
+}
+
+std::vector<CatalogEntry> make_entries(const Versions& versions) {
+  std::vector<CatalogEntry> entries;
+  entries.reserve(versions.size());
+  for (const auto& [key, committed, write_back_failure] : versions) {
+    if (committed.size == 0 && !committed.state.is_complete()) continue;
+    entries.push_back(catalog::make_catalog_entry(key, committed.state, committed.size));
+    entries.back().is_replicated = !write_back_failure;
+  }
+  return entries;
+}
+
+std::vector<CatalogEntry> make_entries_with_hidden(const Versions& versions, bool has_archive) {
+  std::vector<CatalogEntry> entries;
+  for (const ListedVersion& version : versions) {
+    const UploadState& state = version.committed.state;
+    const bool may_have_objects =
+        (has_archive &&
+         (state.kept_attempt.is_set() || state.purged_attempt < state.removed_attempt)) ||
+        std::ranges::any_of(state.exports, [](const storage::ExportRecord& object) {
+          return object.status != storage::ObjectStatus::kDeleted;
+        });
+    if (!state.is_live() && !may_have_objects) continue;
+    CatalogEntry& entry = entries.emplace_back(
+        catalog::make_catalog_entry(version.key, state, state.get_known_size()));
+    entry.is_removed = state.is_removed();
+    if (entry.is_removed && !state.completions.empty()) {
+      entry.completion_unix_seconds = state.completions.back().unix_seconds;
+    }
+  }
+  return entries;
+}
+
+Expected<CatalogEntry> select_replicated_version(const catalog::VersionQuery& query,
+                                                 const Versions& versions) {
+  Expected<CatalogEntry> entry = select_version(query, make_entries(versions));
+  if (entry && !entry->is_complete()) entry->read_state = std::make_shared<Sha256State>();
+  if (!entry || entry->is_replicated) return entry;
+  const auto version = std::ranges::find(versions, entry->key, &ListedVersion::key);
+  return make_unexpected(version->write_back_failure.value_or(Error{}));
+}
+
+Expected<std::vector<catalog::SizedVersion>> extract_states(VersionPage page) {
+  std::vector<catalog::SizedVersion> states;
+  for (ListedVersion& version : page.versions) {
+    if (version.write_back_failure) return make_unexpected(*version.write_back_failure);
+    states.push_back(
+        {{std::move(version.key), std::move(version.committed.state)}, version.committed.size});
+  }
+  return states;
+}
+
+// Advances `state` over the bytes. Returns false if their source has another prefix.
+bool extends_prefix(Sha256State& state, const ReadResult& read) {
+  state.update(read.range.data.view);
+  const Sha256Digest sha256 = state.compute_digest();
+  if (read.object && read.object->size == state.byte_count) {
+    return read.object->sha256.value_or(sha256) == sha256;
+  }
+  return read.range.end_digest == 0 || read.range.end_digest == storage::to_prefix_digest(sha256);
+}
+
+}  // namespace
+
+void QuorumCatalog::find_version(catalog::VersionQuery query, Callback<CatalogEntry> callback) {
+  context_.post_event([this, query = std::move(query), callback = std::move(callback)] {
+    const auto select_goal = [query](const VersionKey& key, const UploadState& state) {
+      // A version without a Seal or a tombstone cannot affect a query for complete ones.
+      const bool has_tombstone = state.removed_attempt.is_set();
+      return require_bytes_if((query.allow_partial || state.seal || has_tombstone) &&
+                              query.filter.matches(catalog::make_catalog_entry(key, state, 0)));
+    };
+    list_versions(context_, query.filter.truck, query.filter.name, select_goal,
+                  [query, callback](const Expected<VersionPage>& page) {
+                    if (!page) return callback(make_unexpected(page.error()));
+                    Expected<CatalogEntry> entry = select_replicated_version(query, page->versions);
+                    if (!entry && entry.error().cause == ErrorCause::kNotFound) {
+                      entry.error() = page->history_error.value_or(entry.error());
+                    }
+                    if (entry && page->history_error && page->current_attempts &&
+                        !page->current_attempts->contains({entry->key, entry->ordinal})) {
+                      return callback(make_unexpected(*page->history_error));
+                    }
+                    callback(std::move(entry));
+                  });
+  });
+}
+
+void QuorumCatalog::read_data(CatalogEntry entry, std::uint64_t offset,
+                              Callback<SharedBytes> callback) {
+  ReadRequest request{entry.key, offset};
+  if (entry.is_complete() && entry.sha256) request.seal = {entry.size, *entry.sha256};
+  auto trim_data = [remaining_size = entry.committed_offset - offset, offset, key = entry.key,
+                    read_state = entry.read_state,
+                    callback = std::move(callback)](Expected<ReadResult> result) {
+    Expected<SharedBytes> data = result.map([](const ReadResult& read) { return read.range.data; });
+    if (data && read_state && read_state->byte_count == offset &&
+        !extends_prefix(*read_state, *result)) {
+      return callback(make_error(ErrorCause::kDamaged, "{} has different bytes on two replicas",
+                                 storage::describe_upload(key)));
+    }
+    if (data)
+      return callback(data->slice(0, std::min<std::uint64_t>(data->size(), remaining_size)));
+    // Only a new find_version() can tell whether the upload was removed.
+    if (data.error().cause != ErrorCause::kDamaged) data.error().cause = ErrorCause::kUnavailable;
+    callback(std::move(data));
+  };
+  const ReadPurpose purpose =
+      entry.is_seal_compared ? ReadPurpose::kSealComparedQuery : ReadPurpose::kQuery;
+  context_.post_event(
+      [this, purpose, request = std::move(request), trim_data = std::move(trim_data)] {
+        if (!request.seal && !context_.config.is_single) {
+          return read_compared_range(context_, request, trim_data);
+        }
+        read_from_replicas(context_, request, purpose, {}, trim_data);
+      });
+}
+
+void QuorumCatalog::list_uploads(catalog::ListQuery query, Callback<catalog::ListPage> callback) {
+  context_.post_event([this, query = std::move(query), callback = std::move(callback)] {
+    const bool includes_hidden = query.includes_hidden;
+    list_page(
+        context_, {query.truck, std::nullopt, query.name_prefix, query.after, query.limit},
+        [includes_hidden](const VersionKey&, const UploadState&) {
+          return includes_hidden ? SyncGoal::kState : SyncGoal::kBytes;
+        },
+        [this, includes_hidden, callback](const Expected<VersionPage>& page) {
+          // A list with hidden versions names those servers instead.
+          if (page && !includes_hidden && page->history_error) {
+            return callback(make_unexpected(*page->history_error));
+          }
+          callback(page.map([&](const VersionPage& listed) {
+            return catalog::ListPage{
+                includes_hidden
+                    ? make_entries_with_hidden(listed.versions, context_.archive != nullptr)
+                    : make_entries(listed.versions),
+                listed.next, listed.missing_servers};
+          }));
+        },
+        includes_hidden ? ListScope::kEveryServer : ListScope::kQuorum);
+  });
+}
+
+void QuorumCatalog::remove_versions(catalog::RemoveQuery query,
+                                    Callback<catalog::RemoveResult> callback) {
+  context_.post_event([this, query = std::move(query), callback = std::move(callback)] {
+    run_removal(context_, query, callback);
+  });
+}
+
+void QuorumCatalog::read_versions(VersionKey key, std::optional<Sha256Digest> sha256,
+                                  Callback<std::vector<catalog::SizedVersion>> callback) {
+  context_.post_event([this, key = std::move(key), sha256, callback = std::move(callback)] {
+    const auto select_goal = [key, sha256](const VersionKey& other, const UploadState& state) {
+      return require_bytes_if(
+          other == key ||
+          (sha256 && catalog::make_catalog_entry(other, state, 0).sha256 == sha256));
+    };
+    list_versions(context_, key.truck, key.name, select_goal,
+                  [callback](Expected<VersionPage> page) {
+                    callback(std::move(page).and_then(extract_states));
+                  });
+  });
+}
+
+}  // namespace haul::cluster

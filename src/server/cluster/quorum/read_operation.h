@@ -1,0 +1,31 @@
+// Reads stored bytes from whichever replica has them, or else from the archive.
+#pragma once
+
+#include "server/cluster/core/context.h"
+
+namespace haul::cluster {
+
+// After this long, repair stops counting on a server that is being replaced. If that server
+// returns, it offers what only it has.
+constexpr Duration kDepartedSilence = 30s;
+
+enum class ReadPurpose : std::uint8_t {
+  kQuery,
+  kSealComparedQuery,  // See CatalogEntry::is_seal_compared.
+  kRepair,  // Skips this disk, and fails as soon as no source that answers can supply the bytes.
+};
+
+struct ReadResult {
+  storage::CopyRange range;
+  std::optional<storage::ExportRecord> object;  // If the bytes come from the archive.
+};
+
+// `state` is what the caller knows of the exported objects; the replicas add theirs. Fails with
+// kNotFound only if every source lacks the bytes, and with kDamaged if each lacks them or has
+// damaged ones. With read errors among them, it is kIo. A repair fails with kTimeout if all lack
+// them but a departing server that has long been silent. All become kRemoved if a replica has a
+// tombstone.
+void read_from_replicas(Context& context, ReadRequest request, ReadPurpose purpose,
+                        UploadState state, Callback<ReadResult> callback);
+
+}  // namespace haul::cluster

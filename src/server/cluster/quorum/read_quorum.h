@@ -1,0 +1,71 @@
+// Decides, from the replies about one version, what may be answered and what must be written back.
+#pragma once
+
+#include <map>
+
+#include "server/cluster/quorum/quorum.h"
+
+namespace haul::cluster {
+
+// What a quorum holds. It includes everything that was committed before the first request.
+struct CommittedVersion {
+  UploadState state;  // Without a completion whose bytes were never committed.
+  std::uint64_t size = 0;
+  std::uint64_t intact_size = 0;  // On both replicas, as far as they know.
+};
+
+using HolderSizes = std::map<ServerId, std::uint64_t>;
+
+class ReadQuorum {
+ public:
+  // Sources are the replicas by rank, and then the servers that depart in a handoff.
+  // `holder_sizes` limits what former holders stored before any source was asked.
+  ReadQuorum(std::size_t replica_count, std::size_t source_count, HolderSizes holder_sizes = {})
+      : replica_count_(replica_count),
+        sources_(source_count),
+        holder_sizes_(std::move(holder_sizes)) {}
+
+  void add_reply(std::size_t index, const ReplicaStanding& standing, CopyStatus copy);
+  [[nodiscard]] const std::optional<CopyStatus>& get_copy(std::size_t index) const {
+    return sources_[index].latest;
+  }
+  [[nodiscard]] bool is_current(std::size_t index) const {
+    return sources_[index].requirement.has_value();
+  }
+
+  [[nodiscard]] bool is_committed(const UploadState& state) const;
+  // Every replica has fenced `attempt`.
+  [[nodiscard]] bool is_fenced(const storage::Attempt& attempt) const;
+  // Without `needs_bytes`, only the state must be on a quorum, and the sizes prove nothing.
+  [[nodiscard]] std::optional<CommittedVersion> find_committed_version(bool needs_bytes) const;
+  // The same for bytes that only one server has, and that may have been committed.
+  [[nodiscard]] std::optional<CommittedVersion> find_unreplicated_version() const;
+
+  // Those that the replies name, each with the size that it may still store.
+  [[nodiscard]] HolderSizes list_former_holders() const;
+
+  // What to write back.
+  [[nodiscard]] UploadState get_merged_state() const;
+  [[nodiscard]] std::uint64_t get_target_size() const;
+
+ private:
+  struct Source {
+    ReplicaStanding standing;
+    std::optional<CopyStatus> latest;
+    // Its first reply as a current replica, so that a growing upload still gets an answer.
+    std::optional<CopyStatus> requirement;
+  };
+
+  [[nodiscard]] std::vector<CommittedVersion> list_requirements() const;
+  // Raises the sizes to what the quorum holds.
+  [[nodiscard]] bool find_holders(CommittedVersion& version) const;
+  [[nodiscard]] std::uint64_t get_longest_stored_size() const;
+  // No longer prefix can have been committed.
+  [[nodiscard]] std::uint64_t get_size_limit() const;
+
+  std::size_t replica_count_;
+  std::vector<Source> sources_;
+  HolderSizes holder_sizes_;
+};
+
+}  // namespace haul::cluster

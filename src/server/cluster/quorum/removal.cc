@@ -1,0 +1,164 @@
+#include "server/cluster/quorum/removal.h"
+
+#include "server/cluster/quorum/list_operation.h"
+
+namespace haul::cluster {
+namespace {
+
+// True if a removal without keep_exported would have to delete an object.
+bool has_deletable_object(const UploadState& state) {
+  return (state.is_live() || state.purged_attempt < state.removed_attempt) &&
+         std::ranges::any_of(state.exports, [&](const storage::ExportRecord& object) {
+           return object.status != storage::ObjectStatus::kDeleted &&
+                  object.attempt > std::max(state.kept_attempt, state.purged_attempt);
+         });
+}
+
+class Removal : public std::enable_shared_from_this<Removal> {
+ public:
+  Removal(Context& context, catalog::RemoveQuery query, Callback<catalog::RemoveResult> callback)
+      : context_(context), query_(std::move(query)), callback_(std::move(callback)) {}
+
+  void read_versions() { list_matches(&Removal::handle_versions); }
+
+ private:
+  void list_matches(void (Removal::*handle_page)(Expected<VersionPage>)) {
+    const auto select_goal = [filter = query_.filter](const VersionKey& key,
+                                                      const UploadState& state) {
+      return filter.matches(catalog::make_catalog_entry(key, state, 0))
+                 ? std::optional(SyncGoal::kState)
+                 : std::nullopt;
+    };
+    list_versions(context_, query_.filter.truck, query_.filter.name, select_goal,
+                  std::bind_front(handle_page, shared_from_this()));
+  }
+
+  void handle_versions(Expected<VersionPage> page) {
+    if (!page) return callback_(make_unexpected(page.error()));
+    versions_ = std::move(page->versions);
+    // A version that is already removed remains if an earlier call failed to delete its objects.
+    std::erase_if(versions_, [&](const ListedVersion& version) {
+      const UploadState& state = version.committed.state;
+      if (!meets_conditions(version)) return true;
+      return !query_.includes_hidden && !state.is_live() && !version.write_back_failure &&
+             (query_.keep_exported || !has_deletable_object(state));
+    });
+    if (versions_.empty()) {
+      if (page->history_error) return callback_(make_unexpected(*page->history_error));
+      return callback_(
+          make_error(ErrorCause::kNotFound, "{} does not exist", describe_filter(query_.filter)));
+    }
+    const auto unfenced = std::ranges::find_if(
+        versions_, [this](const ListedVersion& version) { return needs_fence(version); });
+    if (unfenced != versions_.end()) return fence_version(*unfenced);
+    if (context_.archive == nullptr && !query_.keep_exported &&
+        std::ranges::any_of(versions_, [](const ListedVersion& version) {
+          return has_deletable_object(version.committed.state);
+        })) {
+      return callback_(make_error(ErrorCause::kFailed,
+                                  "{} was exported, but server {} has no export target to delete "
+                                  "it from; use --keep-exported to remove only the servers' copies",
+                                  describe_filter(query_.filter), context_.config.name));
+    }
+    commit_tombstone(0);
+  }
+
+  [[nodiscard]] bool meets_conditions(const ListedVersion& version) const {
+    const catalog::CatalogEntry entry =
+        catalog::make_catalog_entry(version.key, version.committed.state, 0);
+    // An attempt that began after the fence shows that a truck is still saving the version.
+    const auto fence = fences_.find(version.key);
+    return query_.completion_sequence.value_or(entry.completion_sequence) ==
+               entry.completion_sequence &&
+           entry.append_unix_seconds <= query_.append_unix_seconds.value_or(INT64_MAX) &&
+           (fence == fences_.end() || version.committed.state.latest_attempt <= fence->second);
+  }
+
+  // Otherwise the tombstone would also cover what the attempt commits after the read. See
+  // models/fence.m.
+  [[nodiscard]] bool needs_fence(const ListedVersion& version) const {
+    const UploadState& state = version.committed.state;
+    return (query_.completion_sequence || query_.append_unix_seconds) && state.is_live() &&
+           state.find_completion(state.latest_attempt) == nullptr && !fences_.contains(version.key);
+  }
+
+  void fence_version(const ListedVersion& version) {
+    const storage::Attempt& attempt = version.committed.state.latest_attempt;
+    fences_[version.key] = attempt;
+    fence_attempt(context_, version.key, attempt,
+                  [self = shared_from_this()](const Expected<>& result) {
+                    if (!result) return self->callback_(make_unexpected(result.error()));
+                    self->read_versions();
+                  });
+  }
+
+  // Every tombstone precedes the first deletion, since the versions may share a key.
+  void commit_tombstone(std::size_t index) {
+    if (index == versions_.size()) return delete_objects(0);
+    const VersionKey& key = versions_[index].key;
+    const UploadState tombstone = make_tombstone(versions_[index].committed.state);
+    for (const ServerId server : context_.placement->get_replicas(key.truck).departing) {
+      context_.send_message(server, 0, SyncRequest{key, tombstone});
+    }
+    commit_state(context_, key, tombstone,
+                 [self = shared_from_this(), index](const Expected<>& result) {
+                   if (!result) return self->callback_(make_unexpected(result.error()));
+                   self->commit_tombstone(index + 1);
+                 });
+  }
+
+  // With the rest of the state, so that each replica that has the tombstone knows its hash.
+  [[nodiscard]] UploadState make_tombstone(const UploadState& state) const {
+    return merge_states(state, state.make_tombstone(query_.keep_exported));
+  }
+
+  void delete_objects(std::size_t index) {
+    if (index == versions_.size()) {
+      if (fences_.empty()) return callback_(std::move(result_));
+      return list_matches(&Removal::report_fenced_removal);
+    }
+    if (context_.archive == nullptr) {
+      for (const storage::ExportRecord& object : versions_[index].committed.state.exports) {
+        if (object.status != storage::ObjectStatus::kDeleted)
+          result_.kept_keys.push_back(object.key);
+      }
+      return delete_objects(index + 1);
+    }
+    context_.archive->delete_objects(
+        versions_[index].key,
+        context_.defer_callback([self = shared_from_this(),
+                                 index](const Expected<std::vector<std::string>>& kept_keys) {
+          if (!kept_keys) return self->callback_(make_unexpected(kept_keys.error()));
+          std::ranges::copy(*kept_keys, std::back_inserter(self->result_.kept_keys));
+          self->delete_objects(index + 1);
+        }));
+  }
+
+  // An attempt that opened between the last read and the tombstone has kept the bytes.
+  void report_fenced_removal(Expected<VersionPage> page) {
+    if (!page) return callback_(make_unexpected(page.error()));
+    for (const ListedVersion& version : page->versions) {
+      if (!version.committed.state.is_live()) continue;
+      std::erase_if(versions_, [&](const ListedVersion& own) { return own.key == version.key; });
+    }
+    if (!versions_.empty()) return callback_(std::move(result_));
+    callback_(make_error(ErrorCause::kNotFound, "{} was opened again during its removal",
+                         describe_filter(query_.filter)));
+  }
+
+  Context& context_;
+  const catalog::RemoveQuery query_;
+  Callback<catalog::RemoveResult> callback_;
+  std::vector<ListedVersion> versions_;
+  std::map<VersionKey, storage::Attempt> fences_;
+  catalog::RemoveResult result_;
+};
+
+}  // namespace
+
+void run_removal(Context& context, catalog::RemoveQuery query,
+                 Callback<catalog::RemoveResult> callback) {
+  std::make_shared<Removal>(context, std::move(query), std::move(callback))->read_versions();
+}
+
+}  // namespace haul::cluster

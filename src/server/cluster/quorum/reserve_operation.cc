@@ -1,0 +1,182 @@
+#include "server/cluster/quorum/reserve_operation.h"
+
+#include "server/cluster/quorum/quorum.h"
+
+namespace haul::cluster {
+namespace {
+
+using upload::Ordinal;
+
+constexpr Duration kPollInterval = 150ms;
+// Two reservations that deny each other wait a random part of this, times their denial count.
+constexpr Duration kContentionDelay = 5ms;
+// Half of the epochs are valid under any clock, and the others become so one by one until 2055.
+constexpr std::uint64_t kUnrestrictedEpochCount = Ordinal::kMaxEpoch / 2;
+constexpr std::int64_t kEpochOriginUnixSeconds = 1'767'225'600;  // 2026-01-01.
+constexpr std::chrono::seconds kEpochInterval = 15min;
+
+Expected<Ordinal> create_epoch_ordinal(const Context& context, const std::string& truck,
+                                       std::uint64_t epoch) {
+  Expected<Ordinal> ordinal = Ordinal::create(epoch, 0);
+  if (ordinal) HAUL_TRY(check_epoch_limit(context, truck, epoch));
+  return ordinal;
+}
+
+// Proposes a value, which each replica grants only if it is above all that it knows. The first
+// proposal is a guess: a denial writes nothing, and tells what to exceed.
+class ReserveOperation final : public Operation {
+ public:
+  ReserveOperation(Context& context, GrantRequest request, Callback<Ordinal> callback)
+      : Operation(context),
+        request_(std::move(request)),
+        callback_(std::move(callback)),
+        expiry_time_(context.now + context.config.operation_timeout) {}
+
+  void send_requests() override {
+    replicas_.clear();
+    for (const ServerId server : context_.placement->get_replicas(request_.key.truck).servers) {
+      replicas_.push_back({server});
+      context_.send_message(server, get_id(), request_);
+    }
+    start_timer(kPollInterval);
+  }
+
+  void resend_request(ServerId peer) override {
+    const auto replica = std::ranges::find(replicas_, peer, &Replica::server);
+    if (replica != replicas_.end() && replica->is_awaited) {
+      context_.send_message(peer, get_id(), request_);
+    }
+  }
+
+  void handle_reply(ServerId sender, MessageBody& body) override {
+    auto* reply = std::get_if<GrantReply>(&body);
+    const auto replica = std::ranges::find(replicas_, sender, &Replica::server);
+    if (reply == nullptr || replica == replicas_.end() || reply->ordinal != request_.ordinal)
+      return;
+    if (const std::optional<Error> error = context_.find_suspension()) {
+      return end_reservation(make_unexpected(*error));
+    }
+    replica->is_awaited = false;
+    highest_ordinal_ = std::max(highest_ordinal_, reply->highest_ordinal);
+    if (!replica->reply.is_granted) replica->reply = std::move(*reply);
+    if (is_granted()) return end_reservation(request_.ordinal);
+    const auto full_count = std::ranges::count_if(replicas_, [](const Replica& entry) {
+      return entry.reply.failure && entry.reply.failure->cause == ErrorCause::kNoSpace;
+    });
+    if (static_cast<std::size_t>(full_count) >= get_quorum_size(replicas_.size())) {
+      return end_reservation(make_unexpected(describe_failure()));
+    }
+    const auto current_count = std::ranges::count_if(
+        replicas_, [](const Replica& entry) { return entry.reply.standing.is_current; });
+    if (is_denied() &&
+        static_cast<std::size_t>(current_count) >= get_quorum_size(replicas_.size())) {
+      advance_timer(from_seconds(to_seconds(kContentionDelay * denial_count_) *
+                                 context_.random.draw_fraction()));
+    }
+  }
+
+  void handle_timeout() override {
+    if (context_.now >= expiry_time_) return end_reservation(make_unexpected(describe_failure()));
+    const auto grant_count = std::ranges::count_if(
+        replicas_, [](const Replica& replica) { return replica.reply.is_granted; });
+    // Two grants that do not count together cannot be repeated.
+    if (is_denied() || grant_count >= 2) return raise_proposal();
+    for (Replica& replica : replicas_) {
+      if (replica.reply.is_granted || std::exchange(replica.is_awaited, true)) continue;
+      context_.send_message(replica.server, get_id(), request_);
+    }
+    start_timer(kPollInterval);
+  }
+
+ private:
+  struct Replica {
+    ServerId server = 0;
+    bool is_awaited = true;
+    GrantReply reply;
+  };
+
+  [[nodiscard]] bool is_denied() const { return highest_ordinal_ >= request_.ordinal; }
+
+  [[nodiscard]] bool is_granted() const {
+    bool has_quorum = false;
+    visit_quorums(replicas_.size(), [&](std::size_t first, std::size_t second) {
+      const GrantReply& left = replicas_[first].reply;
+      const GrantReply& right = replicas_[second].reply;
+      has_quorum |= left.is_granted && right.is_granted &&
+                    can_commit_together(first, left.standing, second, right.standing);
+    });
+    return has_quorum;
+  }
+
+  void raise_proposal() {
+    const Ordinal highest = std::max(highest_ordinal_, request_.ordinal);
+    const Expected<Ordinal> next =
+        request_.key.name.empty()
+            ? create_epoch_ordinal(context_, request_.key.truck, highest.get_epoch() + 1)
+            : highest.get_next_step();
+    if (!next) return end_reservation(next);
+    ++denial_count_;
+    request_.ordinal = *next;
+    send_requests();
+  }
+
+  [[nodiscard]] Error describe_failure() const {
+    Error error = context_.make_unavailable_error(
+        fmt::format("no two current replicas of truck {:?} grant an ordinal", request_.key.truck));
+    for (const Replica& replica : replicas_) {
+      const GrantReply& reply = replica.reply;
+      std::string state = reply.standing.is_current ? "answers" : "is catching up";
+      if (!reply.ordinal.is_assigned()) state = "does not answer";
+      if (reply.failure) state = "reports: " + reply.failure->message;
+      if (reply.failure && reply.failure->to_error().is_temporary()) {
+        error.cause = reply.failure->cause;
+      }
+      error.message += fmt::format("; {} {}", context_.get_server_name(replica.server), state);
+    }
+    return error;
+  }
+
+  void end_reservation(const Expected<Ordinal>& result) {
+    finish();
+    callback_(result);
+  }
+
+  GrantRequest request_;
+  Callback<Ordinal> callback_;
+  const TimePoint expiry_time_;
+  std::vector<Replica> replicas_;
+  Ordinal highest_ordinal_;
+  int denial_count_ = 0;
+};
+
+}  // namespace
+
+Expected<> check_epoch_limit(const Context& context, const std::string& truck,
+                             std::uint64_t epoch) {
+  if (epoch <= kUnrestrictedEpochCount) return {};
+  const std::uint64_t elapsed_seconds =
+      std::max<std::int64_t>(context.store.get_unix_seconds() - kEpochOriginUnixSeconds, 0);
+  const std::uint64_t max_epoch = std::min(
+      kUnrestrictedEpochCount + elapsed_seconds / kEpochInterval.count(), Ordinal::kMaxEpoch);
+  if (epoch <= max_epoch || epoch <= context.store.get_highest_epoch(truck)) return {};
+  return make_error(ErrorCause::kOverloaded,
+                    "epoch={} of truck {:?} exceeds the limit of {}, which rises every {} minutes",
+                    epoch, truck, max_epoch, kEpochInterval / 1min);
+}
+
+void reserve_ordinal(Context& context, const ingest::ReserveRequest& request,
+                     Callback<Ordinal> callback) {
+  const Expected<Ordinal> first =
+      request.name.empty()
+          ? create_epoch_ordinal(context, request.truck, request.recorded_epoch + 1)
+          : kFirstReservedOrdinal;
+  if (!first) return callback(first);
+  if (const std::optional<Error> error = context.find_suspension()) {
+    return callback(make_unexpected(*error));
+  }
+  context.start_operation(std::make_unique<ReserveOperation>(
+      context, GrantRequest{storage::make_reservation_key(request.truck, request.name), *first},
+      std::move(callback)));
+}
+
+}  // namespace haul::cluster

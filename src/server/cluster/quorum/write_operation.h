@@ -1,0 +1,82 @@
+// One writer at its entry server: sends its bytes to every replica and reports the commits.
+#pragma once
+
+#include "server/cluster/quorum/write_follower.h"
+#include "server/cluster/quorum/write_quorum.h"
+
+namespace haul::cluster {
+
+// What the write operations of one node share.
+struct WriteResources {
+  // Receives no call for a writer after its CompletedReply or FailedReply.
+  ingest::IngestReplySink reply_sink;
+  std::uint64_t retained_bytes = 0;  // See AppendWindow.
+  std::size_t writer_count = 0;
+  std::vector<OperationId> changed_operations;  // Each awaits a call of send_changes().
+  // Each awaits that call once the replica's channel has room. The oldest goes first.
+  std::map<std::pair<ServerId, Channel>, absl::btree_set<OperationId>> blocked_operations;
+};
+
+// A replica that falls behind the window fetches the bytes from the others, so a slow one costs
+// bounded memory here and no time.
+//
+//   kOpening --> kAppending    A quorum holds what earlier attempts may have committed, or cannot.
+//   either ----> kDraining     The attempt has completed or failed, or its session has closed it.
+//   kDraining -> end           Each replica that keeps up has been sent every byte.
+class WriteOperation final : public Operation {
+ public:
+  WriteOperation(Context& context, WriteResources& resources, ingest::WriterId writer_id,
+                 ingest::OpenRequest request);
+
+  void append_data(const ingest::AppendRequest& request);
+  void seal_version(const ingest::SealRequest& request);
+  void close_writer();
+  // Sends what the calls above and the replicas' statuses have made due.
+  void send_changes();
+
+  void send_requests() override;
+  void resend_request(ServerId peer) override;
+  void handle_reply(ServerId sender, MessageBody& body) override;
+  void handle_timeout() override;
+
+ private:
+  enum class Phase : std::uint8_t { kOpening, kAppending, kDraining };
+
+  void mark_changed();
+  void date_seal();
+  void apply_statuses();
+  void try_open();
+  [[nodiscard]] bool has_enough_statuses(std::uint64_t committed_size) const;
+  // Returns false if no replica can still reach `size`.
+  bool request_write_back(std::uint64_t size);
+  void report_open(const WriteStatus* commit);
+  void report_commit();
+  void report_check_progress(std::size_t rank, std::uint64_t checked_size);
+  void report_restore_progress(std::uint64_t restored_size);
+  void recover_followers();
+  void trim_window();
+  // True if the truck waits for the replicas, not the reverse.
+  [[nodiscard]] bool is_waiting() const;
+  [[nodiscard]] std::size_t count_working_followers() const;
+  [[nodiscard]] std::string describe_followers() const;
+  void fail_writer(Error error, bool should_reopen);
+  void start_draining();
+  void report_releases();
+  void end_operation();
+
+  WriteResources& resources_;
+  const ingest::WriterId writer_id_;
+  const std::uint64_t known_committed_offset_;
+
+  Phase phase_ = Phase::kOpening;
+  WriteStream stream_;
+  absl::InlinedVector<WriteFollower, kReplicaCount> followers_;
+  WriteQuorum quorum_;
+  std::uint64_t committed_offset_ = 0;
+  std::uint64_t restored_size_ = 0;  // The highest that report_restore_progress() has sent.
+  bool is_changed_ = false;
+  bool is_superseded_ = false;  // Other writers have supplied all bytes up to the Seal.
+  TimePoint progress_time_;
+};
+
+}  // namespace haul::cluster

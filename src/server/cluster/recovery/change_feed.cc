@@ -1,0 +1,55 @@
+#include "server/cluster/recovery/change_feed.h"
+
+#include "server/cluster/quorum/local_copies.h"
+
+namespace haul::cluster {
+
+// The link has accepted the sender's incarnation, so every later acknowledgement from this server
+// names it. A reply also promises that this server refuses older maps after a restart.
+void ChangeFeed::handle_request(const Requester& requester, const ChangesRequest& request) {
+  ChangesReply reply{
+      .after = request.after,
+      .is_refused = !metadata_.is_durable(),
+      .source = {context_.incarnation, context_.store.get_change_sequence(), metadata_.is_blank()}};
+  reply.source.may_lack_history = context_.may_lack_history;
+  reply.source.needs_archive_check = context_.needs_archive_check;
+  if (reply.is_refused) return context_.send_reply(requester, std::move(reply));
+  if (!request.after) reply.source.unfilled_partitions = catch_up_state_.get_unfilled_partitions();
+  if (!request.after && context_.placement->get_map().find_handoff_server() != nullptr) {
+    catch_up_state_.describe_partitions(requester.server, reply.source);
+    reply.source.incarnations = context_.list_incarnations();
+  }
+  auto send_page = [this, requester,
+                    reply = std::move(reply)](Expected<storage::ScanPage> page) mutable {
+    reply.is_refused = !page;
+    if (page) add_page(requester.server, std::move(*page), reply);
+    context_.send_reply(requester, std::move(reply));
+  };
+  context_.store.scan_records(
+      {.after = request.after, .changed_after = metadata_.resolve_cursor(request.cursor)},
+      context_.defer_callback(std::move(send_page)));
+}
+
+void ChangeFeed::add_page(ServerId recipient, storage::ScanPage page, ChangesReply& reply) const {
+  limit_page_size(page);
+  const auto is_shared = [&](const std::string& truck) {
+    const ReplicaSet& replicas = context_.placement->get_replicas(truck);
+    return replicas.contains(recipient) && replicas.is_source(context_.self);
+  };
+  const std::string* truck = nullptr;
+  bool is_truck_shared = false;
+  for (storage::UploadRecord& record : page.records) {
+    if (truck == nullptr || *truck != record.key.truck) {
+      truck = &record.key.truck;
+      is_truck_shared = is_shared(*truck);
+    }
+    if (is_truck_shared) reply.changes.push_back({record.key, std::move(record.state)});
+  }
+  reply.next = page.next;
+  if (reply.next && !is_shared(reply.next->truck)) {
+    // Skips the truck's other records: no truck name lies between these two.
+    reply.next = VersionKey{.truck = reply.next->truck + '\0'};
+  }
+}
+
+}  // namespace haul::cluster

@@ -1,0 +1,77 @@
+#include "server/cluster/recovery/change_merger.h"
+
+namespace haul::cluster {
+namespace {
+
+constexpr std::size_t kMaxDigestCount = 450'000;  // Per set, which then takes 4.5 MiB.
+// One scan costs less than this many reads of single records.
+constexpr std::ptrdiff_t kMinScannedRunLength = 16;
+
+}  // namespace
+
+std::uint64_t ChangeMerger::compute_digest(const VersionKey& key, const UploadState& state) {
+  encoded_state_.clear();
+  append_tagged(encoded_state_, state);
+  return absl::HashOf(key.tie_fields(), to_string_view(encoded_state_));
+}
+
+void ChangeMerger::handle_record(const storage::UploadRecord& record) {
+  if (context_.config.is_single) return;
+  if (digests_[0].size() == kMaxDigestCount) digests_[1] = std::exchange(digests_[0], {});
+  digests_[0].insert(compute_digest(record.key, record.state));
+}
+
+void ChangeMerger::omit_known_changes(Page& page) {
+  std::erase_if(page.changes, [&](const Change& change) {
+    const std::uint64_t digest = compute_digest(change.key, change.state);
+    return digests_[0].contains(digest) || digests_[1].contains(digest);
+  });
+}
+
+void ChangeMerger::merge_changes(std::vector<Change> changes, Callback<> callback) {
+  context_.counters.received_change_count += changes.size();
+  const auto page = std::make_shared<Page>(Page{std::move(changes), std::move(callback)});
+  omit_known_changes(*page);
+  for (auto run = page->changes.begin(); run != page->changes.end();) {
+    const auto end = std::find_if(run, page->changes.end(), [&](const Change& change) {
+      return change.key.truck != run->key.truck;
+    });
+    if (end - run >= kMinScannedRunLength) {
+      ++page->pending_count;
+      const auto limit = static_cast<std::uint32_t>(
+          std::min(2 * static_cast<std::size_t>(end - run), storage::kMaxPageSize));
+      context_.store.scan_records(
+          {.truck = run->key.truck, .after = run->key, .limit = limit},
+          context_.defer_callback([this, page](const Expected<storage::ScanPage>& scanned) {
+            if (scanned) {
+              for (const storage::UploadRecord& record : scanned->records) handle_record(record);
+            }
+            finish_scan(page);
+          }));
+    }
+    run = end;
+  }
+  finish_scan(page);
+}
+
+void ChangeMerger::finish_scan(const std::shared_ptr<Page>& page) {
+  if (--page->pending_count > 0) return;
+  omit_known_changes(*page);
+  page->pending_count = page->changes.size() + 1;
+  for (Change& change : page->changes) {
+    copies_.merge_state(change.key, std::move(change.state),
+                        [this, page](const Expected<LocalCopies::MergeResult>& result) {
+                          context_.counters.merged_change_count +=
+                              result && result->has_changed ? 1 : 0;
+                          if (!result) page->result = make_unexpected(result.error());
+                          finish_merge(*page);
+                        });
+  }
+  finish_merge(*page);
+}
+
+void ChangeMerger::finish_merge(Page& page) {
+  if (--page.pending_count == 0) context_.defer_callback(std::move(page.callback))(page.result);
+}
+
+}  // namespace haul::cluster

@@ -1,0 +1,84 @@
+#include "server/cluster/replica/grant_service.h"
+
+#include "server/cluster/quorum/reserve_operation.h"
+#include "server/cluster/replica/highest_ordinal.h"
+
+namespace haul::cluster {
+namespace {
+
+// For one key. Reservations that time out are repeated while a blocked disk holds the first.
+constexpr std::size_t kMaxQueuedGrantCount = 64;
+constexpr std::int64_t kStepOriginUnixSeconds = 1'767'225'600;  // 2026-01-01.
+
+// Above the steps that other hosts may have granted for a name before `unix_seconds`, at one each
+// second. The limits are for wrong clocks.
+upload::Ordinal estimate_foreign_ordinal(std::int64_t unix_seconds) {
+  return {kFirstReservedOrdinal.value +
+          std::clamp<std::int64_t>(unix_seconds - kStepOriginUnixSeconds, 1 << 20, 1 << 30)};
+}
+
+}  // namespace
+
+void GrantService::handle_request(const Requester& requester, const GrantRequest& request) {
+  const auto [queue, is_new] =
+      queues_.try_emplace(storage::make_reservation_key(request.key.truck, request.key.name));
+  if (queue->second.size() == kMaxQueuedGrantCount) {
+    const Failure failure{
+        ErrorCause::kOverloaded,
+        fmt::format("{} reservations of this key await the disk", kMaxQueuedGrantCount)};
+    return context_.send_reply(requester,
+                               GrantReply{.ordinal = request.ordinal, .failure = failure});
+  }
+  queue->second.push_back({requester, {.ordinal = request.ordinal}});
+  if (is_new) start_grant(queue);
+}
+
+void GrantService::start_grant(Queues::iterator queue) {
+  GrantReply& reply = queue->second.front().reply;
+  reply.standing = copies_.get_standing(queue->first.truck);
+  if (!reply.standing.is_current) return finish_grant(queue, std::nullopt);
+  if (!queue->first.name.empty()) {
+    return find_highest_ordinal(context_, queue->first,
+                                [this, queue](const Expected<upload::Ordinal>& highest) {
+                                  if (!highest) return finish_grant(queue, highest.error());
+                                  queue->second.front().reply.highest_ordinal = *highest;
+                                  decide_grant(queue);
+                                });
+  }
+  reply.highest_ordinal =
+      upload::Ordinal::create(context_.store.get_highest_epoch(queue->first.truck), 0)
+          .value_or(upload::Ordinal{});
+  decide_grant(queue);
+}
+
+void GrantService::decide_grant(Queues::iterator queue) {
+  GrantReply& reply = queue->second.front().reply;
+  if (context_.is_archive_check_pending && !queue->first.name.empty()) {
+    reply.highest_ordinal =
+        std::max(reply.highest_ordinal, estimate_foreign_ordinal(start_unix_seconds_));
+  }
+  if (reply.ordinal <= reply.highest_ordinal) return finish_grant(queue, std::nullopt);
+  context_.store.merge_state(
+      queue->first, {.reserved_ordinal = reply.ordinal},
+      context_.defer_callback([this, queue](const Expected<storage::UploadRecord>& record) {
+        queue->second.front().reply.is_granted = record.has_value();
+        finish_grant(queue, record ? std::nullopt : std::optional(record.error()));
+      }));
+}
+
+void GrantService::finish_grant(Queues::iterator queue, const std::optional<Error>& error) {
+  PendingGrant grant = std::move(queue->second.front());
+  queue->second.erase(queue->second.begin());
+  grant.reply.standing = copies_.get_standing(queue->first.truck);
+  grant.reply.is_granted &= grant.reply.standing.is_current;
+  HAUL_CHECK(!grant.reply.is_granted || grant.reply.ordinal > grant.reply.highest_ordinal);
+  if (error) grant.reply.failure = Failure::from_error(*error);
+  context_.send_reply(grant.requester, std::move(grant.reply));
+  if (queue->second.empty()) {
+    queues_.erase(queue);
+  } else {
+    context_.post_event([this, queue] { start_grant(queue); });
+  }
+}
+
+}  // namespace haul::cluster

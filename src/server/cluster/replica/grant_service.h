@@ -1,0 +1,33 @@
+// A replica's part in a reservation.
+#pragma once
+
+#include "server/cluster/quorum/local_copies.h"
+
+namespace haul::cluster {
+
+// Grants a value only while current, and only above all that this disk has granted or stored for
+// the truck or the name. The requests for one key run in turn, so no value is granted twice.
+class GrantService {
+ public:
+  GrantService(Context& context, const LocalCopies& copies) : context_(context), copies_(copies) {}
+
+  void handle_request(const Requester& requester, const GrantRequest& request);
+
+ private:
+  struct PendingGrant {
+    Requester requester;
+    GrantReply reply;
+  };
+  using Queues = std::map<VersionKey, std::vector<PendingGrant>>;
+
+  void start_grant(Queues::iterator queue);
+  void decide_grant(Queues::iterator queue);
+  void finish_grant(Queues::iterator queue, const std::optional<Error>& error);
+
+  Context& context_;
+  const LocalCopies& copies_;
+  Queues queues_;
+  std::int64_t start_unix_seconds_ = context_.store.get_unix_seconds();
+};
+
+}  // namespace haul::cluster

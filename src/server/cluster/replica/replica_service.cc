@@ -1,0 +1,136 @@
+#include "server/cluster/replica/replica_service.h"
+
+#include "server/storage/upload_table.h"
+
+namespace haul::cluster {
+namespace {
+
+using storage::UploadRecord;
+
+constexpr Duration kRepairReportDelay = 250ms;
+
+bool can_serve_read(const UploadRecord& record, const ReadRequest& request) {
+  if (record.copy.is_mismatched() || record.copy.get_stored_size() <= request.offset) return false;
+  if (!request.seal) return true;
+  const auto* damaged = std::get_if<storage::DamagedCopy>(&record.copy.state);
+  return damaged != nullptr ? damaged->content == request.seal
+                            : record.copy.is_verified() && record.state.seal == request.seal;
+}
+
+}  // namespace
+
+void ReplicaService::handle_request(const Requester& requester, SyncRequest request) {
+  const ReplicaSet& replicas = context_.placement->get_replicas(request.key.truck);
+  if (!replicas.contains(context_.self)) {
+    // A departing server keeps its copies until the handoff ends, but not those that were removed.
+    const bool is_removal = replicas.is_departing(context_.self) && request.state.is_removed();
+    request = {request.key, is_removal ? std::move(request.state) : UploadState{}};
+  }
+  if (request.is_offer) {
+    context_.offering_servers[context_.placement->get_partition(request.key.truck)].insert(
+        requester.server);
+  }
+  const auto sync =
+      std::make_shared<PendingSync>(PendingSync{requester, request.key, context_.now});
+  auto handle_merge = [this, sync, size = request.repair_size,
+                       is_offer = request.is_offer](Expected<LocalCopies::MergeResult> merge) {
+    if (!merge) return answer_sync(sync, make_unexpected(merge.error()));
+    const auto held_size = is_offer ? &CopyStatus::intact_size : &CopyStatus::stored_size;
+    if (size == 0 || copies_.describe_copy(merge->record).*held_size >= size) {
+      return send_sync_reply(*sync, merge->record, {});
+    }
+    repairing_syncs_.push_back(sync);
+    repairs_.request_repair(sync->key, RepairQueue::Priority::kUrgent, size,
+                            std::bind_front(&ReplicaService::answer_sync, this, sync));
+  };
+  copies_.merge_state(request.key, std::move(request.state), std::move(handle_merge));
+}
+
+void ReplicaService::report_repair_progress() {
+  for (; !repairing_syncs_.empty() &&
+         context_.now - repairing_syncs_.front()->request_time >= kRepairReportDelay;
+       repairing_syncs_.pop_front()) {
+    answer_sync(repairing_syncs_.front(), {});
+  }
+}
+
+void ReplicaService::answer_sync(const std::shared_ptr<PendingSync>& sync,
+                                 const Expected<>& result) {
+  if (std::exchange(sync->is_answered, true)) return;
+  context_.store.find_record(
+      sync->key,
+      context_.defer_callback([this, sync, result](const Expected<UploadRecord>& record) {
+        send_sync_reply(*sync, record, result);
+      }));
+}
+
+void ReplicaService::send_sync_reply(const PendingSync& sync, const Expected<UploadRecord>& record,
+                                     const Expected<>& result) {
+  SyncReply reply{copies_.get_standing(sync.key.truck)};
+  if (record) reply.copy = copies_.describe_copy(*record);
+  if (!record || !result)
+    reply.failure = Failure::from_error(result ? record.error() : result.error());
+  context_.send_reply(sync.requester, std::move(reply));
+}
+
+void ReplicaService::handle_request(const Requester& requester, const ListRequest& request) {
+  ListReply reply{.is_archive_check_pending = context_.is_archive_check_pending,
+                  .is_archive_unverified =
+                      context_.archive != nullptr && !context_.archive->is_identity_verified()};
+  for (const PartitionIndex partition :
+       request.truck ? std::vector{context_.placement->get_partition(*request.truck)}
+                     : catch_up_state_.get_own_partitions()) {
+    if (catch_up_state_.is_current(partition)) reply.current_partitions.push_back(partition);
+  }
+  auto send_page = [this, requester, name_prefix = request.name_prefix,
+                    reply = std::move(reply)](Expected<storage::ScanPage> page) mutable {
+    if (!page) return context_.send_reply(requester, ListReply{});
+    limit_page_size(*page);
+    reply.copies.reserve(page->records.size());
+    for (const UploadRecord& record : page->records) {
+      if (!storage::is_reservation_key(record.key) && record.key.name.starts_with(name_prefix) &&
+          std::ranges::binary_search(reply.current_partitions,
+                                     context_.placement->get_partition(record.key.truck))) {
+        const auto ordinal =
+            context_.unchecked_ordinals.find_value(storage::VersionKeyHash()(record.key));
+        reply.copies.push_back(
+            {record.key, copies_.describe_copy(record), ordinal.value_or(upload::Ordinal{})});
+      }
+    }
+    reply.next = std::move(page->next);
+    reply.incarnations = context_.list_incarnations();
+    context_.send_reply(requester, std::move(reply));
+  };
+  context_.store.scan_records(
+      {.truck = request.truck,
+       .name = request.truck ? request.name : std::nullopt,
+       .name_prefix = request.truck && !request.name ? request.name_prefix : "",
+       .after = request.after,
+       .limit = std::clamp<std::uint32_t>(request.limit, 1, storage::kMaxPageSize)},
+      context_.defer_callback(std::move(send_page)));
+}
+
+void ReplicaService::handle_request(const Requester& requester, const ReadRequest& request) {
+  const auto send_data = [this, requester](const UploadState& state,
+                                           Expected<storage::CopyRange> data) {
+    if (data) {
+      return context_.send_reply(
+          requester, ReadReply{.data = std::move(data->data), .end_digest = data->end_digest},
+          Channel::kBulk);
+    }
+    context_.send_reply(requester,
+                        ReadReply{.failure = Failure::from_error(data.error()), .state = state});
+  };
+  auto read_copy = [this, request, send_data](const Expected<UploadRecord>& record) {
+    if (!record) return send_data({}, make_error(ErrorCause::kIo, "{}", record.error().message));
+    if (!can_serve_read(*record, request)) {
+      return send_data(record->state, make_unexpected(Error{ErrorCause::kNotFound}));
+    }
+    context_.store.read_copy_range(
+        request.key, request.offset, storage::kMaxReadSize,
+        context_.defer_callback(std::bind_front(send_data, record->state)));
+  };
+  context_.store.find_record(request.key, context_.defer_callback(std::move(read_copy)));
+}
+
+}  // namespace haul::cluster

@@ -1,0 +1,416 @@
+#include "server/cluster/replica/replica_writer.h"
+
+#include "server/cluster/quorum/sync_operation.h"
+#include "server/cluster/replica/highest_ordinal.h"
+
+#include "base/prefetch.h"
+#include "server/storage/upload_table.h"
+
+namespace haul::cluster {
+namespace {
+
+using storage::UploadRecord;
+
+// Smaller releases are reported with the next commit, which a damaged copy may not reach soon.
+constexpr std::uint64_t kMinReportedRelease = 256 * kKibibyte;
+constexpr Duration kIdleWriterTime = 5s;
+
+// The object counts only if a read that follows the commit of `attempt_state` shows that its own
+// attempt is uncovered. Otherwise a `remove` that missed the new attempt may yet delete it. The
+// new attempt then becomes its owner, since the tombstone of that `remove` may still commit.
+void check_object_for_attempt(Context& context, const VersionKey& key,
+                              const UploadState& attempt_state, const Callback<>& handle_quorum,
+                              const catalog::ProgressObserver& observer,
+                              const Callback<>& callback) {
+  auto check = [&context, key, handle_quorum, observer,
+                callback](const Expected<CommittedVersion, SyncFailure>& version) {
+    if (!version) return callback(make_unexpected(version.error().error));
+    const storage::ExportRecord* object = version->state.find_object();
+    if (object == nullptr || object->is_partial) {
+      return callback(make_error(ErrorCause::kNotFound, "the version has no complete object"));
+    }
+    storage::ExportRecord owned = *object;
+    owned.attempt = version->state.latest_attempt;
+    commit_state(context, key, {.latest_attempt = owned.attempt, .exports = {owned}},
+                 [&context, key, owned, handle_quorum, observer, callback](Expected<> result) {
+                   handle_quorum(result);
+                   if (!result) return callback(std::move(result));
+                   context.archive->check_object(key, owned, observer, callback);
+                 });
+  };
+  commit_state(context, key, attempt_state, [&context, key, callback, check](Expected<> result) {
+    if (!result) return callback(std::move(result));
+    read_version(context, key, SyncGoal::kState, check);
+  });
+}
+
+// Only a committed Seal is exported, so no merge can make this copy the right one.
+bool contradicts_exported_seal(const UploadRecord& record) {
+  return record.copy.is_mismatched() &&
+         !std::ranges::all_of(record.state.exports, &storage::ExportRecord::is_partial);
+}
+
+// A truck's speculative bytes leave a short copy of an evicted version.
+bool may_use_object(const UploadRecord& record) {
+  const storage::Copy& copy = record.copy;
+  return copy.is_absent() ||
+         (record.state.seal && copy.get_stored_size() < record.state.seal->size &&
+          !copy.is_damaged() && !copy.is_mismatched());
+}
+
+bool would_drop_event(const UploadState& state, const storage::Attempt& attempt) {
+  return state.completions.size() == storage::kMaxCompletionCount &&
+         !state.completions.front().is_notified && state.find_completion(attempt) == nullptr;
+}
+
+}  // namespace
+
+template <typename Handler>
+auto ReplicaWriter::bind_callback(Handler handler) {
+  auto& busy_writers = services_.busy_writers;
+  const auto entry = busy_writers.insert(busy_writers.end(), shared_from_this());
+  return context_.defer_callback([&busy_writers, entry, handler = std::move(handler)](auto result) {
+    handler(std::move(result));
+    busy_writers.erase(entry);
+  });
+}
+
+ReplicaWriter::ReplicaWriter(Services& services, ServerId entry_server, OperationId operation_id,
+                             const WriteOpening& opening)
+    : services_(services),
+      context_(services.context),
+      entry_server_(entry_server),
+      operation_id_(operation_id),
+      partition_(context_.placement->get_partition(opening.key.truck)),
+      attempt_state_{.latest_attempt = {opening.ordinal},
+                     .expected_size = opening.expected_size,
+                     .expected_sha256 = opening.expected_sha256,
+                     .modification_time_ns = opening.modification_time_ns},
+      checks_order_(opening.checks_order),
+      record_{opening.key} {}
+
+void ReplicaWriter::load_record() {
+  context_.store.find_record(get_key(), bind_callback([this](const Expected<UploadRecord>& record) {
+                               // The observer may have supplied a newer record meanwhile.
+                               if (is_loaded_) return;
+                               if (record) return handle_record(*record);
+                               status_.request_number = early_requests_.back().request_number;
+                               refuse_writes(record.error());
+                             }));
+}
+
+void ReplicaWriter::handle_record(const UploadRecord& record) {
+  prefetch_object(*this);
+  record_ = record;
+  if (!std::exchange(is_loaded_, true)) start_attempt();
+  if (sealing_ == Step::kFailed && !status_.refusal) sealing_ = Step::kIdle;
+  advance_attempt();
+  mark_changed();
+}
+
+void ReplicaWriter::start_attempt() {
+  status_.required_size = services_.copies.get_required_size(record_);
+  if (context_.needs_archive_check &&
+      record_.state.find_completion(attempt_state_.latest_attempt) == nullptr) {
+    context_.unchecked_ordinals.set_value(storage::VersionKeyHash()(get_key()),
+                                          attempt_state_.latest_attempt.ordinal);
+  }
+  if (!record_.state.is_stopped(attempt_state_.latest_attempt)) {
+    // While it is open, the store evicts nothing.
+    open_copy_writer();
+    // Otherwise the attempt is stored with its first bytes.
+    const bool is_empty = checks_order_ && attempt_state_.expected_size == 0;
+    is_storing_attempt_ = (status_.required_size > 0 || is_empty) &&
+                          record_.state.latest_attempt < attempt_state_.latest_attempt;
+  }
+  if (is_storing_attempt_) {
+    context_.store.merge_state(get_key(), attempt_state_,
+                               bind_callback([this](const Expected<UploadRecord>& record) {
+                                 is_storing_attempt_ = false;
+                                 if (!record) refuse_writes(record.error());
+                                 mark_changed();
+                               }));
+  }
+  if (checks_order_) find_outranking_epoch();
+  for (WriteRequest& request : std::exchange(early_requests_, {})) apply_request(request);
+}
+
+// Only an agent that started before another one of its truck pays for the scan.
+void ReplicaWriter::find_outranking_epoch() {
+  const std::uint64_t epoch = attempt_state_.latest_attempt.ordinal.get_epoch();
+  if (context_.store.get_highest_epoch(get_key().truck) <= epoch) return;
+  is_reading_name_ = true;
+  find_highest_ordinal(context_, get_key(),
+                       bind_callback([this, epoch](const Expected<upload::Ordinal>& highest) {
+                         is_reading_name_ = false;
+                         if (!highest) return refuse_writes(highest.error());
+                         if (highest->get_epoch() > epoch)
+                           status_.outranking_epoch = highest->get_epoch();
+                         mark_changed();
+                       }));
+}
+
+void ReplicaWriter::handle_request(WriteRequest request) {
+  if (!is_loaded_) return early_requests_.push_back(std::move(request));
+  if (request.opening) {
+    status_.refusal.reset();
+    if (sealing_ == Step::kFailed) sealing_ = Step::kIdle;
+    if (!writer_) open_copy_writer();
+    mark_changed();
+  }
+  apply_request(request);
+  advance_attempt();
+}
+
+void ReplicaWriter::apply_request(WriteRequest& request) {
+  status_.request_number = request.request_number;
+  status_.sent_offset = request.sent_offset;
+  needs_hash_state_ = request.needs_hash_state;
+  std::uint64_t offset = request.sent_offset;
+  for (const SharedBytes& chunk : request.chunks) offset -= chunk.size();
+  for (SharedBytes& chunk : request.chunks) {
+    const std::uint64_t size = chunk.size();
+    append_chunk(offset, std::move(chunk), std::exchange(request.base_state, {}));
+    offset += size;
+  }
+  if (writer_ && request.should_flush) writer_->flush_data();
+  if (request.repair_size > 0) {
+    repair_size_ = request.repair_size;
+    is_repair_urgent_ = request.is_repair_urgent;
+    status_.is_repairing = true;
+  }
+  if (request.seal && !seal_) seal_ = request.seal;
+}
+
+// Bytes that are held go to the store too, which advances the base state over them.
+void ReplicaWriter::append_chunk(std::uint64_t offset, SharedBytes chunk,
+                                 const std::optional<Sha256State>& base_state) {
+  const std::uint64_t accepted_size = get_accepted_size();
+  const bool has_all_bytes = record_.state.seal && accepted_size >= record_.state.seal->size;
+  if (has_all_bytes && offset + chunk.size() <= accepted_size) return;
+  const bool is_full = services_.buffered_bytes >= context_.config.max_replica_buffered_bytes;
+  context_.counters.discarded_append_count += is_full ? 1 : 0;
+  if (is_full || offset > accepted_size || status_.refusal ||
+      record_.state.is_stopped(attempt_state_.latest_attempt)) {
+    return mark_changed();
+  }
+  if (!writer_) open_copy_writer();
+  has_started_copy_ |= offset == 0 && accepted_size == 0 && record_.copy.is_absent();
+  appended_size_ = std::max(appended_size_, offset + chunk.size());
+  append_time_ = context_.now;
+  unreleased_bytes_ += chunk.size();
+  services_.buffered_bytes += chunk.size();
+  writer_->append_data(offset, std::move(chunk), base_state);
+}
+
+void ReplicaWriter::open_copy_writer() {
+  is_writer_opening_ = true;
+  auto handle_event = [&services = services_, writer = weak_from_this(),
+                       number = ++writer_number_](storage::WriterEvent event) {
+    if (const auto* released = std::get_if<storage::BytesReleased>(&event)) {
+      HAUL_CHECK(released->byte_count <= services.buffered_bytes);
+      services.buffered_bytes -= released->byte_count;
+    }
+    services.context.post_event([writer, number, event = std::move(event)] {
+      const auto self = writer.lock();
+      if (self && self->writer_ && self->writer_number_ == number) self->handle_writer_event(event);
+    });
+  };
+  writer_ = context_.store.open_writer(get_key(), attempt_state_, std::move(handle_event));
+}
+
+void ReplicaWriter::handle_writer_event(const storage::WriterEvent& event) {
+  if (const auto* released = std::get_if<storage::BytesReleased>(&event)) {
+    unreleased_bytes_ -= released->byte_count;
+    if (released->end_state) status_.appended_state = released->end_state;
+    const std::uint64_t min_size = record_.copy.is_damaged() ? 1 : kMinReportedRelease;
+    if (appended_size_ < status_.released_size + unreleased_bytes_ + min_size) return;
+    return mark_changed();
+  }
+  is_writer_opening_ = false;
+  if (const auto* opened = std::get_if<storage::WriterOpened>(&event)) {
+    appended_size_ = std::max(appended_size_, opened->append_offset);
+  } else {
+    writer_.reset();
+    appended_size_ = unreleased_bytes_ = 0;
+    // After these two causes, the record tells where to continue.
+    const Error& error = std::get<storage::WriterFailed>(event).error;
+    if (error.cause != ErrorCause::kCancelled && error.cause != ErrorCause::kRemoved) {
+      refuse_writes(error);
+    }
+  }
+  advance_attempt();
+  mark_changed();
+}
+
+void ReplicaWriter::refuse_writes(Error error) {
+  // A fault of this disk says nothing about the file.
+  if (error.cause == ErrorCause::kContentMismatch && contradicts_exported_seal(record_) &&
+      !has_started_copy_)
+    return;
+  if (error.cause == ErrorCause::kDamaged) error.cause = ErrorCause::kUnavailable;
+  if (!status_.refusal) status_.refusal = Failure::from_error(error);
+  mark_changed();
+}
+
+void ReplicaWriter::advance_attempt() {
+  if (record_.state.is_stopped(attempt_state_.latest_attempt)) return;
+  if (contradicts_exported_seal(record_)) drop_mismatched_copy();
+  if (object_check_ == Step::kIdle && may_use_object(record_)) check_object();
+  if (object_check_ == Step::kRunning) return;
+  if (repair_size_ > 0) start_repair();
+  // The writer's admission is the quota check of an empty file.
+  if (seal_ && sealing_ == Step::kIdle && !contradicts_exported_seal(record_) &&
+      get_accepted_size() >= seal_->seal.size &&
+      (seal_->seal.size > 0 || (!is_writer_opening_ && !status_.refusal))) {
+    seal_version();
+  }
+}
+
+// The truck then supplies the bytes again, also if no replica or object can.
+void ReplicaWriter::drop_mismatched_copy() {
+  if (std::exchange(is_dropping_copy_, true)) return;
+  context_.store.drop_copy(record_, storage::DropReason::kMismatched,
+                           bind_callback([this](const Expected<UploadRecord>& record) {
+                             is_dropping_copy_ = false;
+                             if (record) advance_attempt();
+                           }));
+}
+
+void ReplicaWriter::check_object() {
+  const storage::ExportRecord* object = services_.copies.find_archived_copy(record_.state);
+  if (object == nullptr || object->is_partial || context_.archive == nullptr) return;
+  object_check_ = Step::kRunning;
+  auto report_progress = context_.defer_callback(
+      [&context = context_, subscriber = get_subscriber()](std::uint64_t checked_size) {
+        context.send_message(subscriber.first, subscriber.second, CheckProgress{checked_size});
+      });
+  status_.awaits_quorum = true;
+  auto handle_quorum = [this](const Expected<>&) {
+    status_.awaits_quorum = false;
+    mark_changed();
+  };
+  check_object_for_attempt(context_, get_key(), attempt_state_, handle_quorum, report_progress,
+                           bind_callback([this](const Expected<>& result) {
+                             object_check_ = result ? Step::kSucceeded : Step::kFailed;
+                             status_.awaits_quorum = false;
+                             // The bytes need no space.
+                             if (result) status_.refusal.reset();
+                             advance_attempt();
+                             mark_changed();
+                           }));
+}
+
+void ReplicaWriter::start_repair() {
+  const std::uint64_t size = std::exchange(repair_size_, 0);
+  auto report_result = [writer = weak_from_this()](const Expected<>& result) {
+    const auto self = writer.lock();
+    if (!self) return;
+    self->status_.is_unrepairable = !result && !result.error().is_temporary();
+    self->status_.is_repairing = false;
+    self->mark_changed();
+  };
+  if (object_check_ == Step::kSucceeded) return report_result({});
+  const auto priority =
+      is_repair_urgent_ ? RepairQueue::Priority::kUrgent : RepairQueue::Priority::kDelayed;
+  context_.store.merge_state(
+      get_key(), attempt_state_,
+      bind_callback([this, size, priority, report_result](const Expected<UploadRecord>& record) {
+        if (!record) return report_result(make_unexpected(record.error()));
+        services_.repairs.request_repair(get_key(), priority, size, report_result);
+      }));
+}
+
+void ReplicaWriter::seal_version() {
+  const WriteSeal seal = seal_.value_or(WriteSeal{});
+  sealing_ = Step::kFailed;
+  if (record_.state.seal && record_.state.seal != seal.seal) {
+    return refuse_writes(
+        {ErrorCause::kContentMismatch,
+         fmt::format("{} is already sealed with sha256={}", storage::describe_upload(get_key()),
+                     to_hex(record_.state.seal->sha256))});
+  }
+  if (context_.config.has_webhook &&
+      would_drop_event(record_.state, attempt_state_.latest_attempt)) {
+    return refuse_writes(
+        {ErrorCause::kOverloaded,
+         fmt::format("{} completions of {} await the webhook", storage::kMaxCompletionCount,
+                     storage::describe_upload(get_key()))});
+  }
+  sealing_ = Step::kRunning;
+  UploadState state = attempt_state_;
+  state.modification_time_ns = std::max(state.modification_time_ns, seal.modification_time_ns);
+  state.seal = seal.seal;
+  state.completions = {{state.latest_attempt, seal.unix_seconds}};
+  auto handle_result = bind_callback([this](const Expected<UploadRecord>& record) {
+    sealing_ = record ? Step::kSucceeded : Step::kFailed;
+    if (!record && record.error().cause != ErrorCause::kCancelled) refuse_writes(record.error());
+    mark_changed();
+  });
+  if (object_check_ == Step::kSucceeded) {
+    context_.store.merge_state(get_key(), std::move(state), std::move(handle_result));
+  } else {
+    context_.store.seal_copy(get_key(), std::move(state), std::move(handle_result));
+  }
+}
+
+void ReplicaWriter::mark_changed() {
+  if (!std::exchange(is_changed_, true)) services_.changed_writers.push_back(weak_from_this());
+}
+
+bool ReplicaWriter::is_receiving() const {
+  return !record_.copy.is_damaged() &&
+         (unreleased_bytes_ > 0 || context_.now - append_time_ < kIdleWriterTime);
+}
+
+std::uint64_t ReplicaWriter::get_accepted_size() const {
+  if (object_check_ == Step::kSucceeded && record_.state.seal) return record_.state.seal->size;
+  return std::max(appended_size_, get_usable_size(record_.copy));
+}
+
+void ReplicaWriter::describe_prefix(WriteStatus& status) const {
+  const UploadState& state = record_.state;
+  if (state.latest_attempt < attempt_state_.latest_attempt || record_.copy.is_mismatched()) return;
+  if (state.seal && (record_.copy.is_verified() || object_check_ == Step::kSucceeded)) {
+    status.held_size = state.seal->size;
+    status.prefix_digest = storage::to_prefix_digest(state.seal->sha256);
+  } else if (const std::optional<Sha256State> hash_state = record_.copy.get_hash_state();
+             hash_state && hash_state->byte_count > 0) {
+    status.held_size = hash_state->byte_count;
+    status.prefix_digest = storage::to_prefix_digest(hash_state->compute_digest());
+    if (needs_hash_state_) status.hash_state = hash_state;
+  }
+}
+
+bool ReplicaWriter::send_status() {
+  is_changed_ = false;
+  // Each of these ends with another change.
+  if (is_writer_opening_ || is_storing_attempt_ || is_reading_name_ ||
+      (object_check_ == Step::kRunning && status_.refusal) ||
+      (sealing_ == Step::kRunning && (record_.copy.is_absent() || record_.copy.is_verified()))) {
+    return false;
+  }
+  status_.accepted_size = get_accepted_size();
+  status_.released_size =
+      status_.accepted_size - std::min(status_.accepted_size, unreleased_bytes_);
+  WriteStatus status = status_;
+  status_.appended_state.reset();
+  if (is_loaded_) status.standing = services_.copies.get_standing(partition_);
+  if (sealing_ == Step::kSucceeded) status.phase = AttemptPhase::kCompleted;
+  if (record_.state.is_stopped(attempt_state_.latest_attempt)) {
+    status.phase = AttemptPhase::kRemoved;
+    status.is_only_fenced = !record_.state.is_covered(attempt_state_.latest_attempt);
+  }
+  if (status.phase != AttemptPhase::kOpen) {
+    status.refusal.reset();
+    status.appended_state.reset();
+  }
+  if (!seal_ || record_.state.seal != seal_->seal) status.seal = record_.state.seal;
+  status.removal_count = record_.state.removal_count;
+  describe_prefix(status);
+  const bool is_last = status.phase != AttemptPhase::kOpen || !is_loaded_;
+  context_.send_message(entry_server_, operation_id_, std::move(status));
+  return is_last;
+}
+
+}  // namespace haul::cluster

@@ -1,0 +1,14 @@
+// Makes sure that a rebuild would restore one version.
+#pragma once
+
+#include "server/exporter/manifest/manifest_writer.h"
+
+namespace haul::exporter {
+
+// Reads the manifest that the state of `version` names. If it is missing, damaged or outdated, or
+// if none is named, writes the committed state to a new one. Returns the number of bytes read.
+// Requires a layout and an external target.
+void check_manifest(Context& context, ManifestWriter& manifests, catalog::Version version,
+                    Callback<std::uint64_t> callback);
+
+}  // namespace haul::exporter

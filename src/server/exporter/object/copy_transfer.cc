@@ -1,0 +1,237 @@
+#include "server/exporter/object/copy_transfer.h"
+
+#include "server/exporter/core/operation.h"
+#include "server/exporter/object/hash_list.h"
+#include "server/exporter/object/object_write.h"
+
+namespace haul::exporter {
+namespace {
+
+constexpr std::uint64_t kMaxPartCount = 10'000;  // The limit of S3.
+constexpr std::size_t kMaxConcurrentPartCount = 4;
+// A connection has buffers too. This keeps small files from taking all of the connections.
+constexpr std::uint64_t kMaxConcurrentPutCount = 512;
+
+class RangeRead final : public Operation<Payload> {
+ public:
+  RangeRead(storage::CopyStore& store, upload::VersionKey key, std::uint64_t offset,
+            std::uint64_t size, ResultCallback callback)
+      : Operation(std::move(callback)),
+        store_(store),
+        key_(std::move(key)),
+        offset_(offset),
+        size_(size) {}
+
+  void start() {
+    if (payload_.size == size_) return finish(std::move(payload_));
+    store_.read_copy_range(key_, offset_ + payload_.size, size_ - payload_.size,
+                           bind_success_step([this](const storage::CopyRange& range) {
+                             const SharedBytes& bytes = range.data;
+                             const std::size_t length =
+                                 std::min(bytes.size(), size_ - payload_.size);
+                             payload_.chunks.push_back(bytes.slice(0, length));
+                             payload_.size += length;
+                             start();
+                           }));
+  }
+
+ private:
+  storage::CopyStore& store_;
+  upload::VersionKey key_;
+  std::uint64_t offset_;
+  std::uint64_t size_;
+  Payload payload_;
+};
+
+// The hash of the payload is that of the copy, so only a hash list needs hashing.
+class SingleTransfer final : public Operation<WriteResult> {
+ public:
+  SingleTransfer(Context& context, upload::VersionKey key, const upload::Seal& content,
+                 ObjectHeader header, ResultCallback callback)
+      : Operation(std::move(callback)),
+        context_(context),
+        key_(std::move(key)),
+        content_(content),
+        header_(std::move(header)) {}
+
+  void start() {
+    context_.memory.request_lease(
+        get_truck_component(header_.key),
+        std::max(content_.size, context_.config.get_buffer_bytes() / kMaxConcurrentPutCount),
+        bind_step([this](MemoryLease lease) {
+          lease_ = std::move(lease);
+          read_payload(
+              context_.store, key_, 0, content_.size,
+              bind_success_step([this](Payload data) { write_hash_list(std::move(data)); }));
+        }));
+  }
+
+ private:
+  void write_hash_list(Payload payload) {
+    const std::optional<std::string> list_key = find_hash_list_key(header_.key, content_.size);
+    if (!list_key) return put_object(std::move(payload));
+    context_.jobs.submit(
+        [payload] {
+          HashListBuilder builder;
+          for (const SharedBytes& chunk : payload.chunks) builder.append_bytes(chunk.view);
+          return Payload::create(builder.encode_list());
+        },
+        bind_step([this, list_key, payload](Payload list) {
+          store_metadata(context_, *list_key, std::move(list),
+                         bind_success_step([this, payload] { put_object(payload); }));
+        }));
+  }
+
+  void put_object(Payload payload) {
+    payload.sha256 = content_.sha256;
+    context_.target->put_object(
+        std::move(header_), std::move(payload),
+        bind_success_step([this](WriteResult result) { finish(std::move(result)); }));
+  }
+
+  Context& context_;
+  upload::VersionKey key_;
+  upload::Seal content_;
+  ObjectHeader header_;
+  MemoryLease lease_;
+};
+
+// Reads and hashes one part at a time, in order, while earlier parts are being sent.
+class MultipartTransfer final : public Operation<WriteResult> {
+ public:
+  MultipartTransfer(Context& context, upload::VersionKey key, const upload::Seal& content,
+                    ObjectHeader header, ResultCallback callback)
+      : Operation(std::move(callback)),
+        context_(context),
+        key_(std::move(key)),
+        content_(content),
+        upload_{
+            .header = std::move(header),
+            .part_size = std::max(context.config.part_bytes, content.size / kMaxPartCount + 1)} {}
+
+  void start() {
+    context_.target->start_multipart(upload_.header, bind_success_step([this](std::string id) {
+                                       upload_.id = std::move(id);
+                                       advance_transfer();
+                                     }));
+  }
+
+ private:
+  void advance_transfer() {
+    if (is_preparing_part_) return;
+    if (!failure_ && builder_.get_hash().byte_count < content_.size) {
+      if (sending_count_ < kMaxConcurrentPartCount) prepare_part();
+      return;
+    }
+    if (sending_count_ > 0) return;
+    if (failure_) return abort_upload(make_unexpected(*failure_));
+    // The target verifies only the parts, so this ties them to the Seal.
+    if (builder_.get_hash().compute_digest() == content_.sha256) return write_hash_list();
+    abort_upload(make_error(ErrorCause::kContentMismatch, "the copy has SHA-256 {}, expected {}",
+                            to_hex(builder_.get_hash().compute_digest()), to_hex(content_.sha256)));
+  }
+
+  void prepare_part() {
+    is_preparing_part_ = true;
+    const std::uint64_t size =
+        std::min(upload_.part_size, content_.size - builder_.get_hash().byte_count);
+    context_.memory.request_lease(
+        get_truck_component(upload_.header.key), size,
+        bind_step([this, size](const MemoryLease& lease) { read_part(size, lease); }));
+  }
+
+  void read_part(std::uint64_t size, const MemoryLease& lease) {
+    read_payload(context_.store, key_, builder_.get_hash().byte_count, size,
+                 bind_step([this, lease](Expected<Payload> payload) {
+                   if (payload) return hash_part(std::move(*payload), lease);
+                   is_preparing_part_ = false;
+                   failure_ = payload.error();
+                   advance_transfer();
+                 }));
+  }
+
+  void hash_part(Payload payload, const MemoryLease& lease) {
+    context_.jobs.submit(
+        [payload = std::move(payload), builder = builder_]() mutable {
+          Sha256State part_hash;
+          for (const SharedBytes& chunk : payload.chunks) {
+            part_hash.update(chunk.view);
+            builder.append_bytes(chunk.view);
+          }
+          payload.sha256 = part_hash.compute_digest();
+          return std::pair(std::move(payload), std::move(builder));
+        },
+        bind_step([this, lease](std::pair<Payload, HashListBuilder> hashed) {
+          is_preparing_part_ = false;
+          builder_ = std::move(hashed.second);
+          if (!failure_) send_part(std::move(hashed.first), lease);
+          advance_transfer();
+        }));
+  }
+
+  void send_part(Payload payload, const MemoryLease& lease) {
+    const std::size_t part_index = parts_.size();
+    parts_.push_back({.sha256 = payload.sha256});
+    ++sending_count_;
+    context_.target->put_part(
+        upload_, part_index, std::move(payload),
+        bind_step([this, part_index, lease](const Expected<WriteReceipt>& receipt) {
+          --sending_count_;
+          if (receipt) parts_[part_index].receipt = *receipt;
+          if (!receipt) failure_ = receipt.error();
+          advance_transfer();
+        }));
+  }
+
+  // It precedes the object, since an export that finds the object transfers nothing.
+  void write_hash_list() {
+    const auto list_key = find_hash_list_key(upload_.header.key, content_.size);
+    if (!list_key) return complete_upload();
+    store_metadata(context_, *list_key, Payload::create(builder_.encode_list()),
+                   bind_step([this](const Expected<StoredObject>& list) {
+                     list ? complete_upload() : abort_upload(make_unexpected(list.error()));
+                   }));
+  }
+
+  void complete_upload() {
+    context_.target->complete_multipart(
+        upload_, parts_, bind_step([this](const Expected<WriteResult>& result) {
+          if (result && *result) return finish(result);
+          // An earlier try may have completed the upload, which then no longer exists.
+          const bool may_exist = !result && result.error().cause == ErrorCause::kNotFound;
+          abort_upload(may_exist ? Expected<WriteResult>() : result);
+        }));
+  }
+
+  void abort_upload(const Expected<WriteResult>& result) {
+    context_.target->abort_multipart(
+        upload_, bind_step([this, result](const Expected<>&) { finish(result); }));
+  }
+
+  Context& context_;
+  upload::VersionKey key_;
+  upload::Seal content_;
+  MultipartUpload upload_;
+  HashListBuilder builder_;  // Of the parts so far.
+  std::vector<UploadedPart> parts_;
+  bool is_preparing_part_ = false;
+  std::size_t sending_count_ = 0;
+  std::optional<Error> failure_;
+};
+
+}  // namespace
+
+void read_payload(storage::CopyStore& store, upload::VersionKey key, std::uint64_t offset,
+                  std::uint64_t size, Callback<Payload> callback) {
+  start_operation<RangeRead>(store, std::move(key), offset, size, std::move(callback));
+}
+
+void transfer_copy(Context& context, const upload::VersionKey& key, const upload::Seal& content,
+                   const ObjectHeader& header, Callback<WriteResult> callback) {
+  if (content.size <= context.config.part_bytes) {
+    return start_operation<SingleTransfer>(context, key, content, header, std::move(callback));
+  }
+  start_operation<MultipartTransfer>(context, key, content, header, std::move(callback));
+}
+
+}  // namespace haul::exporter

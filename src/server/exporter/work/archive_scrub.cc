@@ -1,0 +1,217 @@
+#include "server/exporter/work/archive_scrub.h"
+
+#include <spdlog/spdlog.h>
+
+#include "base/tagged_codec.h"
+#include "server/exporter/core/operation.h"
+#include "server/exporter/manifest/manifest_check.h"
+#include "server/exporter/work/object_check.h"
+#include "server/exporter/work/version_purge.h"
+
+namespace haul::exporter {
+namespace {
+
+constexpr const char* kProgressKey = "export_scrub";
+constexpr std::uint32_t kScrubPageSize = 500;
+constexpr std::size_t kMaxConcurrentCheckCount = 4;
+constexpr Duration kPageInterval = 10ms;
+// After a temporary error, so that an outage does not consume the pass.
+constexpr Duration kFailurePause = 10s;
+constexpr Duration kRetryInterval = 1s;
+constexpr std::size_t kMaxFailedKeyCount = 32;
+
+}  // namespace
+
+ArchiveScrub::ArchiveScrub(Context& context, ManifestWriter& manifests, TimePoint now)
+    : context_(context),
+      manifests_(manifests),
+      progress_(decode_tagged<Progress>(Bytes(context.store.get_metadata(kProgressKey)))
+                    .value_or(Progress())) {
+  if (progress_.last_pass_unix_seconds == 0) return;
+  const std::int64_t age_seconds =
+      context.store.get_unix_seconds() - progress_.last_pass_unix_seconds;
+  const Duration interval = context.config.scrub_interval;
+  step_time_ = now + interval - std::clamp<std::int64_t>(age_seconds, 0, interval / 1s) * 1s;
+}
+
+bool ArchiveScrub::has_target_changed() const {
+  return progress_.was_external != context_.external_check.has_value() ||
+         progress_.could_evict != context_.may_evict();
+}
+
+TimePoint ArchiveScrub::get_step_time() const {
+  const bool has_records = page_ && !page_->records.empty();
+  return running_count_ < (has_records ? kMaxConcurrentCheckCount : 1) ? step_time_ : kNever;
+}
+
+TimePoint ArchiveScrub::get_retry_time() const {
+  const bool has_work = !progress_.failed_keys.empty() || !failure_.empty();
+  return has_work && running_count_ == 0 && !progress_.is_requeueing ? retry_time_ : kNever;
+}
+
+TimePoint ArchiveScrub::get_next_deadline() const {
+  if (context_.is_export_paused()) return kNever;
+  if (has_target_changed()) return running_count_ == 0 ? TimePoint{} : kNever;
+  return std::min(get_step_time(), get_retry_time());
+}
+
+void ArchiveScrub::process(TimePoint now) {
+  while (get_next_deadline() <= now) {
+    if (has_target_changed()) {
+      progress_ = {.was_external = context_.external_check.has_value(),
+                   .could_evict = context_.may_evict(),
+                   .is_requeueing = context_.may_evict()};
+      page_.reset();
+      step_time_ = now;
+      save_progress();
+    } else if (get_retry_time() <= now) {
+      retry_record(now);
+    } else if (!page_) {
+      read_page();
+    } else if (page_->records.empty()) {
+      finish_page(now);
+    } else {
+      scrub_record(page_->records.back(), now);
+      page_->records.pop_back();
+    }
+  }
+}
+
+void ArchiveScrub::retry_record(TimePoint now) {
+  retry_time_ = now + kRetryInterval;
+  if (progress_.failed_keys.empty()) {
+    failure_.clear();
+    return save_progress();
+  }
+  const upload::VersionKey key = progress_.failed_keys.front();
+  progress_.failed_keys.erase(progress_.failed_keys.begin());
+  ++running_count_;
+  context_.store.find_record(
+      key, context_.defer_callback([this, key](const Expected<storage::UploadRecord>& record) {
+        --running_count_;
+        if (!record) return record_failure(key, record.error());
+        scrub_record(*record, context_.jobs.get_time());
+      }));
+}
+
+void ArchiveScrub::record_failure(const upload::VersionKey& key, const Error& error) {
+  failure_ = fmt::format("the archive scrub cannot check {}: {}", storage::describe_upload(key),
+                         error.message);
+  spdlog::warn("{}", failure_);
+  retry_time_ = context_.jobs.get_time() + kFailurePause;
+  if (error.is_temporary()) step_time_ = std::max(step_time_, retry_time_);
+  std::vector<upload::VersionKey>& keys = progress_.failed_keys;
+  if (keys.size() < kMaxFailedKeyCount && std::ranges::count(keys, key) == 0) keys.push_back(key);
+}
+
+void ArchiveScrub::read_page() {
+  progress_.last_pass_unix_seconds = 0;
+  ++running_count_;
+  context_.store.scan_records({.after = progress_.after, .limit = kScrubPageSize},
+                              context_.defer_callback([this](Expected<storage::ScanPage> page) {
+                                handle_page(std::move(page));
+                              }));
+}
+
+void ArchiveScrub::handle_page(Expected<storage::ScanPage> page) {
+  --running_count_;
+  step_time_ = context_.jobs.get_time() + (page ? kPageInterval : kFailurePause);
+  if (!page)
+    return spdlog::warn("the archive scrub cannot read the index: {}", page.error().message);
+  page_ = std::move(*page);
+  std::ranges::reverse(page_->records);
+}
+
+void ArchiveScrub::finish_page(TimePoint now) {
+  progress_.after = std::exchange(page_, std::nullopt)->next;
+  if (!progress_.after && !std::exchange(progress_.is_requeueing, false)) {
+    progress_.last_pass_unix_seconds = std::max<std::int64_t>(context_.store.get_unix_seconds(), 1);
+    step_time_ = now + context_.config.scrub_interval;
+  }
+  save_progress();
+}
+
+// If the write fails, a restart only repeats part of a pass.
+void ArchiveScrub::save_progress() {
+  if (context_.store.is_disk_full()) return;
+  context_.store.put_metadata(kProgressKey, encode_tagged(progress_), [](const Expected<>&) {});
+}
+
+template <typename Value>
+Callback<Value> ArchiveScrub::track_request(const upload::VersionKey& key) {
+  ++running_count_;
+  return context_.defer_callback([this, key](const Expected<Value>& result) {
+    --running_count_;
+    if (!result && result.error().cause != ErrorCause::kDamaged)
+      record_failure(key, result.error());
+  });
+}
+
+void ArchiveScrub::scrub_record(const storage::UploadRecord& record, TimePoint now) {
+  const storage::UploadState& state = record.state;
+  if (context_.may_evict() && record.copy.get_stored_size() > 0 && !state.exports.empty()) {
+    context_.store.mark_unprocessed(record.key, track_request<void>(record.key));
+  }
+  if (progress_.is_requeueing || (state.exports.empty() && !state.removed_attempt.is_set())) return;
+  // A target that is not external may be this server's alone.
+  const bool is_first_replica = context_.coordinator.get_replica_rank(record.key.truck) <= 0U;
+  if (!is_first_replica && context_.external_check) return;
+  if (context_.external_check) scrub_manifest(record, now);
+  if (state.is_removed()) {
+    if (state.kept_attempt >= state.removed_attempt || !context_.is_index_complete) return;
+    charge_request(0, now);
+    // As with CheckDepth::kScrub: scrub_manifest() replaces the manifest that the check requires.
+    return purge_version(context_, manifests_, record.key, state.seal,
+                         track_request<std::vector<std::string>>(record.key),
+                         /*checks_location=*/false);
+  }
+  if (!context_.external_check) return;
+  for (const storage::ExportRecord& object : state.exports) {
+    if (state.is_covered(object.attempt) || (object.is_partial && state.is_complete())) continue;
+    check_object(record.key, object, now);
+  }
+}
+
+void ArchiveScrub::scrub_manifest(const storage::UploadRecord& record, TimePoint now) {
+  charge_request(0, now);
+  check_manifest(context_, manifests_, {record.key, record.state},
+                 [this, callback = track_request<std::uint64_t>(record.key)](
+                     const Expected<std::uint64_t>& read_size) {
+                   step_time_ += compute_read_time(read_size.value_or(0));
+                   callback(read_size);
+                 });
+}
+
+void ArchiveScrub::check_object(const upload::VersionKey& key, const storage::ExportRecord& object,
+                                TimePoint now) {
+  ++context_.statistics.scrubbed_object_count;
+  // A migrated record has no tag until its object was read.
+  const bool is_read = !context_.target->has_reliable_tags() || object.tag.empty() ||
+                       object.status != storage::ObjectStatus::kVerified;
+  charge_request(is_read ? object.size : 0, now);
+  const auto handle_result = [this, object, is_read, callback = track_request<void>(key)](
+                                 const Expected<storage::ExportRecord>& current) {
+    const bool has_changed =
+        current ? current->tag != object.tag : current.error().cause == ErrorCause::kDamaged;
+    if (has_changed && !is_read) charge_request(object.size, context_.jobs.get_time());
+    // Its size was compared, and cold storage refuses the read.
+    const bool is_cold =
+        !current && current.error().cause == ErrorCause::kFailed && object.tag.empty();
+    callback(is_cold ? Expected<>() : get_outcome(current));
+  };
+  check_recorded_object(context_, key, object, CheckDepth::kScrub,
+                        context_.defer_callback(handle_result));
+}
+
+Duration ArchiveScrub::compute_read_time(std::uint64_t byte_count) const {
+  return from_seconds(static_cast<double>(byte_count) /
+                      static_cast<double>(context_.config.scrub_bytes_per_second));
+}
+
+void ArchiveScrub::charge_request(std::uint64_t byte_count, TimePoint now) {
+  const Duration request_time =
+      from_seconds(1.0 / static_cast<double>(context_.config.scrub_objects_per_second));
+  step_time_ = std::max(step_time_, now) + std::max(request_time, compute_read_time(byte_count));
+}
+
+}  // namespace haul::exporter

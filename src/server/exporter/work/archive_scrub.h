@@ -1,0 +1,62 @@
+// Passes over the whole index at a limited rate: checks each version's manifest and the objects of
+// live versions, and repeats the purge of removed ones, since a late write may have recreated an
+// object.
+#pragma once
+
+#include "server/exporter/manifest/manifest_writer.h"
+
+namespace haul::exporter {
+
+class ArchiveScrub final : public Task {
+ public:
+  ArchiveScrub(Context& context, ManifestWriter& manifests, TimePoint now);
+
+  void process(TimePoint now) override;
+  [[nodiscard]] TimePoint get_next_deadline() const override;
+  // Empty unless the check of some version has failed, and has not succeeded since.
+  [[nodiscard]] const std::string& get_failure() const { return failure_; }
+
+ private:
+  // In the store's metadata, so a pass continues after a restart.
+  struct Progress {
+    std::int64_t last_pass_unix_seconds = 0;  // Its end; 0 while a pass runs.
+    std::optional<upload::VersionKey> after;
+    bool was_external = false;
+    bool could_evict = false;
+    // Eviction has become possible, so this pass only queues the copies that were kept.
+    bool is_requeueing = false;
+    std::vector<upload::VersionKey> failed_keys;  // These are checked again without a new pass.
+
+    HAUL_FIELDS(last_pass_unix_seconds, after, was_external, could_evict, is_requeueing,
+                failed_keys)
+  };
+
+  [[nodiscard]] bool has_target_changed() const;
+  [[nodiscard]] TimePoint get_step_time() const;
+  [[nodiscard]] TimePoint get_retry_time() const;
+  void retry_record(TimePoint now);
+  void record_failure(const upload::VersionKey& key, const Error& error);
+  void read_page();
+  void handle_page(Expected<storage::ScanPage> page);
+  void finish_page(TimePoint now);
+  void save_progress();
+  void scrub_record(const storage::UploadRecord& record, TimePoint now);
+  void scrub_manifest(const storage::UploadRecord& record, TimePoint now);
+  void check_object(const upload::VersionKey& key, const storage::ExportRecord& object,
+                    TimePoint now);
+  [[nodiscard]] Duration compute_read_time(std::uint64_t byte_count) const;
+  void charge_request(std::uint64_t byte_count, TimePoint now);
+  template <typename Value>
+  Callback<Value> track_request(const upload::VersionKey& key);
+
+  Context& context_;
+  ManifestWriter& manifests_;
+  Progress progress_;
+  std::optional<storage::ScanPage> page_;  // Its remaining records, in reverse.
+  std::size_t running_count_ = 0;
+  TimePoint step_time_;
+  TimePoint retry_time_;
+  std::string failure_;
+};
+
+}  // namespace haul::exporter

@@ -1,0 +1,218 @@
+#include "server/exporter/work/version_export.h"
+
+#include "server/exporter/core/operation.h"
+#include "server/exporter/core/version_rules.h"
+#include "server/exporter/object/checksum_list.h"
+#include "server/exporter/object/object_write.h"
+#include "server/exporter/work/object_check.h"
+#include "server/exporter/work/version_description.h"
+
+namespace haul::exporter {
+namespace {
+
+// A verified write serves as the check before an eviction only for this long.
+constexpr Duration kMaxEvidenceAge = 5s;
+// The first manifest of an older version, such as a migrated one, need not follow a write.
+constexpr Duration kMaxUnreadObjectAge = 10min;
+// Outranks the record of a deleted object with the same key, which an unread manifest may have.
+constexpr std::uint32_t kUncheckedRevision = 1 << 16;
+
+class VersionExport final : public Operation<> {
+ public:
+  VersionExport(Context& context, ManifestWriter& manifests, ContentChecker& checker,
+                storage::UploadRecord record, ResultCallback callback)
+      : Operation(std::move(callback)),
+        context_(context),
+        manifests_(manifests),
+        checker_(checker),
+        record_(std::move(record)),
+        layout_(*context.layout),
+        may_evict_(context.may_evict()) {}
+
+  // A completion that relies on this copy after begin_eviction() cancels the eviction, and one
+  // before it is in the state that is read here (models/evict.m, models/archive.m).
+  void start() {
+    if (may_evict_) context_.store.begin_eviction(record_.key);
+    read_committed_version(
+        context_.coordinator, record_.key, record_.state.seal,
+        bind_success_step([this](const CommittedVersion& committed) { select_object(committed); }));
+  }
+
+ private:
+  void select_object(const CommittedVersion& committed) {
+    version_ = committed.version;
+    const storage::UploadState& state = version_.state;
+    if (state.is_complete() != record_.state.is_complete() || state.seal != record_.state.seal) {
+      return merge_local_state();
+    }
+    if (const storage::ExportRecord* object = find_covering_object(state, record_.copy)) {
+      object_ = *object;
+      return needs_manifest(state) || object->attempt < state.latest_attempt ? write_manifest()
+                                                                             : check_object();
+    }
+    if (!needs_object(state, record_.copy)) return merge_local_state();
+    if (state.is_complete()) return write_object(plan_complete_object(layout_, committed));
+    // An export record raises the size that queries return, even after the loss of its object
+    // (models/prefix.m).
+    if (record_.copy.get_stored_size() > committed.size) {
+      return finish(make_error(ErrorCause::kUnavailable,
+                               "only {} of the {} stored bytes are committed", committed.size,
+                               record_.copy.get_stored_size()));
+    }
+    compute_checksum_list(
+        context_, record_.key, state.latest_attempt, record_.copy.get_stored_size(),
+        bind_success_step([this](Buffer list) { write_checksum_list(std::move(list)); }));
+  }
+
+  void write_checksum_list(Buffer list) {
+    const std::uint64_t size = record_.copy.get_stored_size();
+    const std::optional<Sha256State> hash = record_.copy.get_hash_state();
+    storage::ExportRecord object{
+        .key = layout_.make_partial_key(version_, size, list),
+        .attempt = version_.state.latest_attempt,
+        .size = size,
+        .is_partial = true,
+        .sha256 = hash ? hash->compute_digest() : record_.state.seal->sha256};
+    if (const storage::ExportRecord* lost = find_export_record(version_.state, object.key)) {
+      object.revision = lost->revision + 1;
+    }
+    store_metadata(context_, *find_checksum_list_key(object.key), Payload::create(std::move(list)),
+                   bind_success_step([this, object] { write_intent(object); }));
+  }
+
+  void write_intent(const storage::ExportRecord& object) {
+    const std::string name = object.key.substr(layout_.make_partial_prefix(version_).size());
+    store_metadata(context_, layout_.make_intent_directory(version_) + name,
+                   Payload::create({'\n'}),
+                   bind_success_step([this, object] { write_object(object); }));
+  }
+
+  void write_object(storage::ExportRecord object) {
+    object_ = std::move(object);
+    object_->is_copy = may_evict_;
+    if (!context_.is_index_complete) {
+      object_->revision = std::max(object_->revision, kUncheckedRevision);
+    }
+    store_copy(context_, record_.key, {object_->size, *object_->sha256},
+               make_object_header(version_, *object_),
+               context_.defer_callback(bind_success_step(
+                   [this](const StoredObject& stored) { handle_stored_object(stored); })));
+  }
+
+  void handle_stored_object(const StoredObject& stored) {
+    object_->tag = stored.tag;
+    evidence_expiry_time_ = context_.jobs.get_time() + kMaxEvidenceAge;
+    if (stored.was_written) {
+      ++context_.statistics.exported_object_count;
+      context_.statistics.exported_byte_count += object_->size;
+    }
+    write_manifest();
+  }
+
+  // The manifest precedes the record, so a rebuild finds every version that was evicted.
+  void write_manifest() {
+    storage::UploadState& state = version_.state;
+    // A tombstone for the earlier attempts may be in flight, and must not hide the object.
+    object_->attempt = state.latest_attempt;
+    state = storage::merge_states(state, {.exports = {*object_}});
+    if (state.is_complete()) state.archived_attempt = state.completions.back().attempt;
+    manifests_.write_entry(version_, bind_success_step([this](storage::ManifestReference manifest) {
+                             version_.state.manifest = manifest;
+                             commit_record();
+                           }));
+  }
+
+  void commit_record() {
+    context_.coordinator.commit_state(
+        record_.key, version_.state,
+        context_.defer_callback(bind_success_step([this] { check_object(); })));
+  }
+
+  void check_object() {
+    if (!may_evict_ || record_.copy.get_stored_size() == 0) return merge_local_state();
+    if (context_.jobs.get_time() < evidence_expiry_time_) return evict_copy();
+    // The speculative bytes of a repeated upload, which has the object read anyway.
+    if (object_->is_copy && !object_->is_partial &&
+        record_.copy.get_stored_size() < object_->size) {
+      return checker_.check_object(record_.key, *object_, /*observer=*/nullptr,
+                                   bind_step([this](const Expected<>& result) {
+                                     result ? evict_copy() : handle_failed_check(result.error());
+                                   }));
+    }
+    check_recorded_object(context_, record_.key, *object_, select_check_depth(),
+                          bind_step([this](const Expected<storage::ExportRecord>& object) {
+                            if (!object) return handle_failed_check(object.error());
+                            object_ = *object;
+                            evict_copy();
+                          }));
+  }
+
+  // Spares the other replicas a download directly after the export. A version's first manifest
+  // follows the verified write, and a writer that evicts reads the object if that manifest is late.
+  [[nodiscard]] CheckDepth select_check_depth() const {
+    const storage::UploadState& state = record_.state;
+    const auto is_within = [this](std::int64_t unix_seconds, Duration max_age) {
+      return std::abs(context_.store.get_unix_seconds() - unix_seconds) < max_age / 1s;
+    };
+    const bool may_be_writer = evidence_expiry_time_ != TimePoint{} ||
+                               context_.coordinator.get_replica_rank(record_.key.truck) <= 0U;
+    const bool has_evidence =
+        !may_be_writer && object_->is_copy && state.is_complete() && state.manifest &&
+        state.manifest->revision == 1 &&
+        is_within(static_cast<std::int64_t>(state.manifest->sequence / 1000), kMaxEvidenceAge) &&
+        is_within(state.completions.front().unix_seconds, kMaxUnreadObjectAge);
+    return has_evidence ? CheckDepth::kTag : CheckDepth::kContent;
+  }
+
+  // The committed loss makes the next run write the object again.
+  void handle_failed_check(const Error& error) {
+    finish(error.cause == ErrorCause::kDamaged ? Expected<>() : make_unexpected(error));
+  }
+
+  void evict_copy() {
+    context_.store.merge_state(
+        record_.key, storage::merge_states(version_.state, {.exports = {*object_}}),
+        bind_success_step([this](storage::UploadRecord record) {
+          if (record.copy != record_.copy || record.state.is_covered(object_->attempt) ||
+              record.state.latest_attempt != object_->attempt ||
+              record.state.is_complete() != version_.state.is_complete() ||
+              find_export_record(record.state, object_->key)->status !=
+                  storage::ObjectStatus::kVerified) {
+            return finish({});
+          }
+          context_.store.drop_copy(std::move(record), storage::DropReason::kEvicted,
+                                   bind_success_step([this](const storage::UploadRecord& result) {
+                                     context_.statistics.evicted_upload_count +=
+                                         result.copy.is_absent() ? 1 : 0;
+                                     finish({});
+                                   }));
+        }));
+  }
+
+  // This disk need not be one of the two that were read or that committed.
+  void merge_local_state() {
+    context_.store.merge_state(record_.key, version_.state,
+                               bind_success_step([this] { finish({}); }));
+  }
+
+  Context& context_;
+  ManifestWriter& manifests_;
+  ContentChecker& checker_;
+  storage::UploadRecord record_;  // As the queue found it.
+  KeyLayout layout_;
+  // As of the start: an object that was written before a mount is not a copy.
+  bool may_evict_;
+  catalog::Version version_;  // Committed, apart from the changes that are being made.
+  std::optional<storage::ExportRecord> object_;
+  TimePoint evidence_expiry_time_;
+};
+
+}  // namespace
+
+void export_version(Context& context, ManifestWriter& manifests, ContentChecker& checker,
+                    storage::UploadRecord record, Callback<> callback) {
+  start_operation<VersionExport>(context, manifests, checker, std::move(record),
+                                 std::move(callback));
+}
+
+}  // namespace haul::exporter

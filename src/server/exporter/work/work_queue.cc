@@ -1,0 +1,233 @@
+#include "server/exporter/work/work_queue.h"
+
+#include <absl/hash/hash.h>
+#include <spdlog/spdlog.h>
+
+#include <algorithm>
+#include <utility>
+
+#include "base/backoff.h"
+
+namespace haul::exporter {
+namespace {
+
+constexpr std::size_t kMaxWaitingCount = 2048;  // Of each class.
+constexpr std::size_t kMaxTimerCount = 100'000;
+// A truck with fewer waiting entries is admitted even if others have filled the class.
+constexpr std::size_t kMinWaitingCountPerTruck = 8;
+constexpr std::size_t kQuarantineSlotCount = 64;
+constexpr std::size_t kQuarantineSlotCountPerTruck = 4;
+constexpr std::size_t kMaxQuarantinedCountPerTruck = 64;
+constexpr Duration kQuarantineInterval = 150ms;  // Between starts, until one succeeds.
+constexpr ExponentialBackoff kTemporaryBackoff{.first_delay = 500ms, .max_delay = 30s};
+constexpr ExponentialBackoff kPermanentBackoff{.first_delay = 5s, .max_delay = 5min};
+// While work is deferred, a scan follows at least this often, and refreshes its age.
+constexpr Duration kMaxScanInterval = 30s;
+constexpr Duration kLogInterval = 10s;
+
+std::int64_t select_older(std::int64_t left, std::int64_t right) {
+  return left == 0 || right == 0 ? left + right : std::min(left, right);
+}
+
+}  // namespace
+
+std::uint64_t hash_key(const upload::VersionKey& key) {
+  return absl::HashOf(key.truck, key.name, key.upload_id);
+}
+
+WorkQueue::WorkQueue(std::string name, const std::vector<std::size_t>& slot_counts,
+                     Handlers handlers)
+    : name_(std::move(name)),
+      handlers_(std::move(handlers)),
+      quarantine_{
+          FairQueue<Entries::iterator>(kQuarantineSlotCount, kQuarantineSlotCountPerTruck)} {
+  for (const std::size_t slot_count : slot_counts) {
+    classes_.push_back({FairQueue<Entries::iterator>(slot_count)});
+  }
+}
+
+void WorkQueue::handle_change(const storage::UploadRecord& record, TimePoint now) {
+  const auto entry = entries_.find(record.key);
+  if (entry == entries_.end()) return handle_record(record, now);
+  entry->second.has_changed |= std::exchange(entry->second.record, record) != record;
+}
+
+bool WorkQueue::has_room(std::size_t record_count) const {
+  return std::ranges::all_of(classes_, [&](const WorkClass& work_class) {
+    return work_class.slots.get_waiting_count() + record_count <= kMaxWaitingCount;
+  });
+}
+
+void WorkQueue::handle_record(const storage::UploadRecord& record, TimePoint now) {
+  const std::uint64_t key_hash = hash_key(record.key);
+  for (Timers* timers : {&delay_starts_, &retries_}) {
+    const auto timer = timers->find(key_hash);
+    if (timer != timers->end()) timer->second.scan_number = scan_number_;
+  }
+  if (entries_.contains(record.key)) return;
+  const std::optional<Work> work = handlers_.find_work(record);
+  if (!work) {
+    delay_starts_.erase(key_hash);
+    retries_.erase(key_hash);
+    return;
+  }
+  const TimePoint due_time = work->postponement > Duration() ? now + work->postponement
+                                                             : find_due_time(key_hash, *work, now);
+  if (due_time > now) return defer_work(*work, due_time, now);
+  enqueue_entry(entries_.emplace(record.key, Entry{record, *work}).first, now);
+}
+
+TimePoint WorkQueue::find_due_time(std::uint64_t key_hash, const Work& work, TimePoint now) {
+  TimePoint due_time;
+  if (work.delay > Duration()) {
+    if (delay_starts_.size() >= kMaxTimerCount && !delay_starts_.contains(key_hash)) {
+      return now + work.delay;
+    }
+    const Timer delay_start{.time = now, .scan_number = scan_number_};
+    due_time = delay_starts_.try_emplace(key_hash, delay_start).first->second.time + work.delay;
+  }
+  const auto retry = retries_.find(key_hash);
+  return retry == retries_.end() ? due_time : std::max(due_time, retry->second.time);
+}
+
+void WorkQueue::defer_work(const Work& work, TimePoint due_time, TimePoint now) {
+  scan_time_ =
+      std::min({scan_time_, due_time, now + std::max(kMaxScanInterval, work.postponement)});
+  oldest_deferred_ = select_older(oldest_deferred_, work.start_unix_seconds);
+}
+
+WorkQueue::WorkClass& WorkQueue::select_class(const Entry& entry) {
+  return failing_trucks_.contains(entry.record.key.truck) ? quarantine_
+                                                          : classes_[entry.work.class_index];
+}
+
+void WorkQueue::enqueue_entry(Entries::iterator entry, TimePoint now) {
+  WorkClass& work_class = select_class(entry->second);
+  const bool is_quarantined = &work_class == &quarantine_;
+  const bool is_first_try = !retries_.contains(hash_key(entry->first));
+  // Retries leave half of a truck's share to the versions that have not failed themselves.
+  const std::size_t truck_count = work_class.slots.get_waiting_count(entry->first.truck);
+  const bool is_share_used =
+      is_quarantined && truck_count >= kMaxQuarantinedCountPerTruck / (is_first_try ? 1 : 2);
+  const std::size_t max_count = kMaxWaitingCount * (truck_count < kMinWaitingCountPerTruck ? 2 : 1);
+  if (is_share_used || work_class.slots.get_waiting_count() >= max_count) {
+    work_class.has_overflowed = true;
+    defer_work(entry->second.work, kNever, now);
+    entries_.erase(entry);
+    return;
+  }
+  work_class.slots.push_request(entry->first.truck, {entry}, is_quarantined && is_first_try);
+}
+
+void WorkQueue::begin_scan() {
+  ++scan_number_;
+  scan_time_ = kNever;
+  previous_oldest_deferred_ = std::exchange(oldest_deferred_, 0);
+}
+
+void WorkQueue::end_scan() {
+  previous_oldest_deferred_ = 0;
+  for (Timers* timers : {&delay_starts_, &retries_}) {
+    absl::erase_if(*timers,
+                   [this](const auto& timer) { return timer.second.scan_number != scan_number_; });
+  }
+}
+
+TimePoint WorkQueue::get_start_time(const WorkClass& work_class) const {
+  if (is_paused_ || !work_class.slots.has_ready_request()) return kNever;
+  return &work_class == &quarantine_ ? quarantine_start_time_ : TimePoint{};
+}
+
+TimePoint WorkQueue::get_next_deadline() const {
+  TimePoint deadline = results_.empty() ? get_start_time(quarantine_) : TimePoint{};
+  for (const WorkClass& work_class : classes_) {
+    deadline = std::min(deadline, get_start_time(work_class));
+  }
+  return deadline;
+}
+
+void WorkQueue::process(TimePoint now) {
+  for (; !results_.empty(); results_.pop_front()) handle_result(results_.front(), now);
+  for (WorkClass& work_class : classes_) {
+    while (get_start_time(work_class) <= now) start_next(work_class, now);
+  }
+  while (get_start_time(quarantine_) <= now) start_next(quarantine_, now);
+}
+
+void WorkQueue::start_next(WorkClass& work_class, TimePoint now) {
+  const auto [truck, request] = work_class.slots.pop_request();
+  const auto entry = request.item;
+  const bool is_quarantined = &work_class == &quarantine_;
+  const std::size_t refill_count = is_quarantined ? 0 : kMaxWaitingCount / 2;
+  // A truck whose work stalls never lets the quarantine become empty.
+  const std::size_t waiting_count = is_quarantined ? work_class.slots.get_waiting_count(truck)
+                                                   : work_class.slots.get_waiting_count();
+  if (waiting_count <= refill_count && std::exchange(work_class.has_overflowed, false)) {
+    scan_time_ = std::min(scan_time_, now);
+  }
+  const bool has_work = handlers_.find_work(entry->second.record).has_value();
+  if (!has_work || &select_class(entry->second) != &work_class) {
+    work_class.slots.release_capacity(truck);
+    if (has_work) return enqueue_entry(entry, now);
+    return handle_record(entries_.extract(entry).mapped().record, now);
+  }
+  if (is_quarantined) quarantine_start_time_ = now + kQuarantineInterval;
+  entry->second.has_changed = false;
+  handlers_.run_work(entry->second.record, [this, entry, &work_class](Expected<> outcome) {
+    results_.push_back({entry, &work_class, std::move(outcome)});
+  });
+}
+
+void WorkQueue::handle_result(const Result& result, TimePoint now) {
+  result.work_class->slots.release_capacity(result.entry->first.truck);
+  const Entry entry = std::move(entries_.extract(result.entry).mapped());
+  const upload::VersionKey& key = entry.record.key;
+  const Expected<>& outcome = result.outcome;
+  if (outcome) release_truck(key.truck, now);
+  if (outcome && entry.has_changed) {
+    retries_.erase(hash_key(key));
+    return handle_record(entry.record, now);
+  }
+  if (!outcome) record_failure(key, outcome.error(), now);
+  const ExponentialBackoff& backoff =
+      outcome || outcome.error().is_temporary() ? kTemporaryBackoff : kPermanentBackoff;
+  if (retries_.size() >= kMaxTimerCount && !retries_.contains(hash_key(key))) {
+    return defer_work(entry.work, kNever, now);
+  }
+  Timer& retry = retries_[hash_key(key)];
+  retry = {now + backoff.get_delay(retry.try_count), retry.try_count + 1, scan_number_, !outcome};
+  handle_record(entry.record, now);
+}
+
+void WorkQueue::record_failure(const upload::VersionKey& key, const Error& error, TimePoint now) {
+  failing_trucks_.insert(key.truck);
+  ++failure_count_;
+  failure_ = fmt::format("{}: {}", storage::describe_upload(key), error.message);
+  if (now < next_log_time_) return;
+  next_log_time_ = now + kLogInterval;
+  spdlog::warn("{} will be retried: {}", name_, failure_);
+}
+
+void WorkQueue::release_truck(const std::string& truck, TimePoint now) {
+  if (failing_trucks_.erase(truck) == 0) return;
+  quarantine_start_time_ = now;
+  if (quarantine_.has_overflowed) scan_time_ = std::min(scan_time_, now);
+  for (const auto& request : quarantine_.slots.extract_requests(truck)) {
+    enqueue_entry(request.item, now);
+  }
+}
+
+std::int64_t WorkQueue::get_oldest_unix_seconds() const {
+  std::int64_t oldest = select_older(oldest_deferred_, previous_oldest_deferred_);
+  for (const auto& [key, entry] : entries_) {
+    oldest = select_older(oldest, entry.work.start_unix_seconds);
+  }
+  return oldest;
+}
+
+std::string WorkQueue::get_failure() const {
+  const auto has_failed = [](const auto& retry) { return retry.second.has_failed; };
+  return std::ranges::any_of(retries_, has_failed) ? failure_ : "";
+}
+
+}  // namespace haul::exporter

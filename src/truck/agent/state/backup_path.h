@@ -1,0 +1,27 @@
+// The names of the backups of deleted logs: "engine.log.RECORD-INODE-PROCESS.deleted".
+#pragma once
+
+#include "truck/agent/state/state.h"
+
+namespace haul::agent {
+
+// An incomplete backup is the remainder of an interrupted copy. It never continues a record.
+enum class BackupKind : std::uint8_t { kComplete, kIncomplete };
+
+// The base name of a backup until a scan restores it. `suffix` is ".N-N-N.deleted".
+std::string make_hidden_backup_name(std::string_view log_name, std::string_view suffix,
+                                    BackupKind kind);
+std::string get_restored_name(const std::string& hidden_name);
+// The temporary base name for a copy of the backup at `hidden_path`.
+std::string make_incomplete_backup_name(const std::string& hidden_path);
+// The `path` of a backup with the record number 0, so that it continues no record.
+std::string clear_record_number(std::string path);
+
+bool has_backup_suffix(std::string_view path);
+// The name of the log of a restored backup, unless that was too long; any other `path` itself.
+std::string remove_backup_affixes(const std::string& path);
+// Whether `path` is a restored backup of the log of `record`.
+bool is_backup_path(std::string_view path, const FileRecord& record, BackupKind kind);
+bool is_backup_path(std::string_view path, const FileRecord& record);
+
+}  // namespace haul::agent

@@ -1,0 +1,160 @@
+// What the agent remembers across restarts. The spool alone decides what is uploaded, so the loss
+// of this state loses no file. Fields are only appended; see base/tagged_codec.h.
+#pragma once
+
+#include <map>
+#include <optional>
+
+#include "truck/agent/core/link_budget.h"
+#include "truck/agent/core/spool_file_system.h"
+#include "truck/agent/core/truck_clock.h"
+#include "truck/control/request_table.h"
+#include "truck/control/settings_trial.h"
+#include "upload/protocol/protocol.h"
+
+namespace haul::agent {
+
+// One instance of a file, from the start of its upload until it has durably left the spool.
+struct FileRecord {
+  std::uint64_t number = 0;  // Ascends in order of appearance.
+  std::string name;          // Of the upload: the path that the file first had.
+  std::string path;
+  std::optional<upload::VersionId> upload_id;
+  upload::Ordinal ordinal;
+  FileStat stat;  // Without the fields that do not survive a remount.
+  // While the file has `stat`, it has the hashed bytes.
+  bool is_stat_proof = false;
+  // Every byte that may have been sent under `upload_id` lies within this state.
+  std::optional<Sha256State> hashed_state;
+  // At or below the committed offset. With a proving stat, hashing resumes here.
+  std::optional<Sha256State> resume_state;
+  std::optional<upload::Seal> seal;  // May have been sent.
+  bool is_complete = false;
+  bool is_followed = false;
+  Buffer head;  // The first bytes of a followed file, by which its copy is recognized.
+  // The followed file has lost the hashed bytes, so only a copy can continue the instance.
+  bool is_truncated = false;
+  // A later instance of the name may have completed, so this one takes no further ordinal.
+  bool is_superseded = false;
+  // No attempt under the name is higher, unless this state is older than the last one.
+  upload::Ordinal highest_name_ordinal;
+  // When the file first had content. Absent in a record of release 0.2.
+  std::optional<std::int64_t> first_modification_time_ns;
+  // Of the log that this file is, or may be a copy of. It is expendable only under that rule too.
+  std::string former_name;
+  bool keeps_former_rule = false;  // The file certainly is that log.
+  std::string path_before_backup;  // If the file is a restored backup, the last path of its log.
+  std::string moved_path;          // Absolute; the last one of a log that has left the spool.
+  // If `head` has only zeros, the end of a nonzero byte of the log, or 0. See Inspection.
+  std::uint64_t nonzero_end_offset = 0;
+
+  [[nodiscard]] const std::string& get_rule_name() const {
+    return keeps_former_rule ? former_name : name;
+  }
+  // Without a birth time, any other file may reuse the log's inode number.
+  [[nodiscard]] bool has_identifiable_log() const { return is_followed && stat.birth_time_ns != 0; }
+  // A later process knows the directory of the moved log. Outside the bind mount through which it
+  // was opened, its path is "/".
+  [[nodiscard]] bool has_reopenable_log() const {
+    return has_identifiable_log() && moved_path.size() > 1;
+  }
+  // The path whose rule applies to the file at `file_path`.
+  [[nodiscard]] const std::string& get_rule_path(const std::string& file_path) const {
+    return path_before_backup.empty() ? file_path : path_before_backup;
+  }
+
+  HAUL_FIELDS(number, name, path, upload_id, ordinal, stat, is_stat_proof, hashed_state,
+              resume_state, seal, is_complete, is_followed, head, is_truncated, is_superseded,
+              highest_name_ordinal, first_modification_time_ns, former_name, keeps_former_rule,
+              path_before_backup, moved_path, nonzero_end_offset)
+  bool operator==(const FileRecord&) const = default;
+};
+
+// When the agent first saw a file whose modification time does not tell its age.
+struct FirstObservation {
+  std::string path;
+  std::int64_t modification_time_ns = 0;
+  std::int64_t run_time_ms = 0;
+  std::optional<std::int64_t> unix_seconds;
+  // A server has shown the clock that dated the file to be slow, so the date never tells its age.
+  bool has_slow_date = false;
+
+  HAUL_FIELDS(path, modification_time_ns, run_time_ms, unix_seconds, has_slow_date)
+  bool operator==(const FirstObservation&) const = default;
+};
+
+struct TruckState {
+  bool is_paused = false;
+  std::int64_t time_lower_bound = 0;
+  std::vector<LinkUsage> link_usage;
+  std::vector<LinkBinding> link_bindings;
+  std::uint64_t epoch = 0;
+  std::int64_t run_time_ms = 0;  // The sum over all runs.
+  std::vector<SocketAddress> learned_servers;
+  std::vector<std::string> server_names;  // The configured ones that led to `learned_servers`.
+  // Files with a change time up to this one may have a partial upload of format 1.
+  std::optional<std::int64_t> format1_change_time_ns;
+  // Unsaved files that were deleted to keep the minimum of free space.
+  std::uint64_t dropped_file_count = 0;
+  std::uint64_t dropped_bytes = 0;
+  std::string last_error;
+  std::int64_t last_error_unix_seconds = 0;
+  std::vector<std::string> reported_exhausted_links;   // A server knows that their quota is used.
+  std::vector<upload::ServerAliases> learned_aliases;  // For each of `learned_servers`.
+  // 0 from a drop until the next report.
+  std::int64_t last_drop_unix_seconds = 0;
+  std::int64_t exhaustion_report_unix_seconds = 0;
+  bool has_subscribed = false;  // A server has sent its documents to this state.
+  std::optional<std::int64_t> confirmed_unix_seconds;  // See TruckClock::find_confirmed_time().
+  std::vector<ClockStep> clock_steps;                  // The latest, in their order.
+  std::string boot_id;
+  std::optional<std::int64_t> boot_date_ns;  // Of that boot; see TruckClock::get_boot_date().
+  std::optional<std::int64_t> confirmed_boot_unix_seconds;  // Of that boot too.
+  // Of the last control connection, if it needed the long connect timeout.
+  std::string slow_control_link;
+  SocketAddress slow_control_server;
+  std::string previous_boot_id;
+
+  HAUL_FIELDS(is_paused, time_lower_bound, link_usage, link_bindings, epoch, run_time_ms,
+              learned_servers, server_names, format1_change_time_ns, dropped_file_count,
+              dropped_bytes, last_error, last_error_unix_seconds, reported_exhausted_links,
+              learned_aliases, last_drop_unix_seconds, exhaustion_report_unix_seconds,
+              has_subscribed, confirmed_unix_seconds, clock_steps, boot_id, boot_date_ns,
+              confirmed_boot_unix_seconds, slow_control_link, slow_control_server, previous_boot_id)
+  bool operator==(const TruckState&) const = default;
+};
+
+struct DocumentState {
+  std::vector<control::SettingsSlot> settings;
+  std::uint64_t listing_order_version = 0;
+  std::string truck_name;  // To which the documents and the requests were sent; empty if unknown.
+
+  HAUL_FIELDS(settings, listing_order_version, truck_name)
+  bool operator==(const DocumentState&) const = default;
+};
+
+struct AgentState {
+  TruckState truck;
+  std::map<std::uint64_t, FileRecord> records;                 // By number.
+  std::map<std::string, FirstObservation> first_observations;  // By path.
+  DocumentState documents;
+  control::RequestState requests;
+
+  bool operator==(const AgentState&) const = default;
+};
+
+// One atomic change of an AgentState.
+struct StateUpdate {
+  TruckState truck;
+  std::vector<FileRecord> records;
+  std::vector<std::uint64_t> erased_records;
+  std::vector<FirstObservation> first_observations;
+  std::vector<std::string> erased_first_observations;
+  std::optional<DocumentState> documents;
+  std::optional<control::RequestState> requests;
+
+  HAUL_FIELDS(truck, records, erased_records, first_observations, erased_first_observations,
+              documents, requests)
+};
+
+}  // namespace haul::agent

@@ -1,0 +1,176 @@
+#include "truck/agent/transfer/space_reclaimer.h"
+
+#include <spdlog/spdlog.h>
+
+#include "truck/agent/core/spool_path.h"
+#include "truck/agent/state/backup_path.h"
+
+namespace haul::agent {
+namespace {
+
+constexpr std::size_t kMaxRemovalCount = 4096;
+
+struct Measurement {
+  std::string path;
+  std::uint64_t size = 0;
+  std::shared_ptr<SpoolFile> unlinked_file;  // Null if `path` leads to the file.
+};
+
+// Blocks. Rather too high than too low, since the next check makes up for a shortfall. Some file
+// systems count blocks only once they are written back.
+std::optional<std::uint64_t> measure_gain(SpoolFileSystem& file_system, const Measurement& file) {
+  if (file.unlinked_file) {
+    // A log that was moved out of the spool keeps its blocks.
+    const Expected<FileUsage> usage = file.unlinked_file->read_usage();
+    if (!usage || usage->is_linked) return std::nullopt;
+    return std::max(file.size, usage->allocated_bytes);
+  }
+  const Expected<FileUsage> usage = file_system.open_file(file.path).and_then(
+      [](const auto& opened) { return opened->read_usage(); });
+  return std::max(file.size, usage.value_or(FileUsage{}).allocated_bytes);
+}
+
+}  // namespace
+
+void SpaceReclaimer::check_space() {
+  if (!removals_.empty() || std::exchange(is_measuring_, true)) return;
+  jobs_.submit_job(
+      [file_system = context_.config.file_system] { return file_system->read_space(); },
+      [this](const Expected<SpoolSpace>& space) {
+        is_measuring_ = false;
+        space_ = space.value_or(SpoolSpace{});
+        const std::uint64_t minimum = context_.config.spool.min_free_bytes;
+        if (space && has_scanned_spool_ && space_.free_bytes < minimum) {
+          measure_oldest_files(minimum - space_.free_bytes);
+        }
+      });
+}
+
+void SpaceReclaimer::handle_scan_end() {
+  has_scanned_spool_ = true;
+  skipped_paths_.clear();
+}
+
+// A log keeps the rule of its name through a rotation within its directory, unless its rotated
+// name matches a rule too.
+bool SpaceReclaimer::is_expendable(const std::string& name, const std::string& path) const {
+  const RuleSet& rules = context_.config.spool.rules;
+  const Rule& path_rule = rules.find_rule(path);
+  const bool keeps_rule = &path_rule == &rules.default_rule && is_rotated_path(path, name) &&
+                          get_directory(path) == get_directory(name);
+  return rules.find_rule(name).is_expendable && (path_rule.is_expendable || keeps_rule);
+}
+
+auto SpaceReclaimer::list_oldest_files() const -> std::map<CandidateKey, Candidate> {
+  std::map<CandidateKey, Candidate> files;
+  const auto add_candidate = [&](const std::string& path, const QueuedFile& file,
+                                 const Transfer* transfer) {
+    if (!file.rule->is_expendable || file.is_requested || file.stat.device != space_.device ||
+        skipped_paths_.contains(path)) {
+      return;
+    }
+    CandidateKey key{file.stat.modification_time_ns, path, file.stat.inode};
+    if (files.size() == kMaxRemovalCount && key > files.rbegin()->first) return;
+    const std::optional<std::uint64_t> number =
+        transfer != nullptr && transfer->has_record()
+            ? transfer->get_record_number()
+            : context_.instances.find_record(path, file.stat);
+    const FileRecord* record = number ? &context_.instances.get_record(*number) : nullptr;
+    // Unlike a deleted log, a truncated one was at its name when it got its backup.
+    const std::string log_path =
+        path.ends_with(kTruncatedLogSuffix) ? remove_backup_affixes(path) : path;
+    const std::string& rule_path = record != nullptr ? record->get_rule_path(log_path) : log_path;
+    if (!is_expendable(record != nullptr ? record->get_rule_name() : log_path, rule_path) ||
+        (record != nullptr && !record->former_name.empty() &&
+         !is_expendable(record->former_name, rule_path))) {
+      return;
+    }
+    files[std::move(key)] = {path, file.stat, transfer};
+    if (files.size() > kMaxRemovalCount) files.erase(std::prev(files.end()));
+  };
+  for (const auto& [path, entry] : backlog_.get_entries()) {
+    const bool is_finished =
+        entry.state != FileState::kSettling && entry.state != FileState::kTemporary &&
+        (entry.state != FileState::kHeld || context_.now >= compute_ready_time(entry.file));
+    if (is_finished) add_candidate(path, entry.file, nullptr);
+  }
+  for (const Transfer* transfer : dispatcher_.list_transfers()) {
+    // An unidentified file may be the copy of a log that is not expendable.
+    if (transfer->is_finished() && !transfer->is_saved() && !transfer->is_unidentified() &&
+        !transfer->get_outcome()) {
+      add_candidate(transfer->get_path(), transfer->get_file(), transfer);
+    }
+  }
+  return files;
+}
+
+void SpaceReclaimer::measure_oldest_files(std::uint64_t byte_count) {
+  std::vector<Measurement> measurements;
+  std::vector<CandidateKey> keys;
+  for (const auto& [key, file] : list_oldest_files()) {
+    const bool is_unlinked = file.transfer != nullptr && !file.transfer->is_in_spool();
+    measurements.push_back(
+        {file.path, file.stat.size, is_unlinked ? file.transfer->get_open_file() : nullptr});
+    keys.push_back(key);
+  }
+  if (keys.empty()) return;
+  is_measuring_ = true;
+  jobs_.submit_job(
+      [file_system = context_.config.file_system, measurements = std::move(measurements),
+       keys = std::move(keys), byte_count]() mutable {
+        Gains gains;
+        for (std::size_t index = 0; index < keys.size() && byte_count > 0; ++index) {
+          const std::optional<std::uint64_t> gain = measure_gain(*file_system, measurements[index]);
+          gains[keys[index]] = gain;
+          byte_count -= std::min(byte_count, gain.value_or(0));
+        }
+        measurements.clear();
+        return gains;
+      },
+      [this](const Gains& gains) {
+        is_measuring_ = false;
+        drop_oldest_files(gains);
+      });
+}
+
+// A file may have been requested, moved or saved during the measurement.
+void SpaceReclaimer::drop_oldest_files(const Gains& gains) {
+  if (!context_.may_drop_files) return;
+  for (const auto& [key, file] : list_oldest_files()) {
+    const auto gain = gains.find(key);
+    if (gain == gains.end()) return;
+    if (gain->second) drop_file(file);
+  }
+}
+
+void SpaceReclaimer::drop_file(const Candidate& file) {
+  const std::string& path = file.path;
+  const std::uint64_t size = file.stat.size;
+  if (file.transfer == nullptr) {
+    backlog_.erase_file(path);
+  } else {
+    const bool is_unlinked = !file.transfer->is_in_spool();
+    const std::optional<std::uint64_t> number = file.transfer->get_record_number();
+    dispatcher_.cancel_transfer(*file.transfer);
+    if (is_unlinked) {
+      if (number) context_.remover.retire_record(*number);
+      return record_drop(path, size);
+    }
+  }
+  removals_[path] = context_.remover.remove_file(
+      {.path = path, .version = {file.stat}}, [this, path, size](const Expected<bool>& result) {
+        result == true ? record_drop(path, size) : void(skipped_paths_.insert(path));
+        removals_.erase(path);
+      });
+}
+
+void SpaceReclaimer::record_drop(const std::string& path, std::uint64_t size) {
+  spdlog::warn("deleted the unsaved file {:?} size={} to keep spool.min_free_space={}", path, size,
+               context_.config.spool.min_free_bytes);
+  TruckState& truck = context_.store.edit_truck_state();
+  ++truck.dropped_file_count;
+  truck.dropped_bytes += size;
+  truck.last_drop_unix_seconds = 0;
+}
+
+}  // namespace haul::agent

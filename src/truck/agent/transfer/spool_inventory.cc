@@ -1,0 +1,167 @@
+#include "truck/agent/transfer/spool_inventory.h"
+
+namespace haul::agent {
+namespace {
+
+using control::FileStatus;
+using control::SpoolFileView;
+
+// About 4 min of backoff, after which a request no longer waits for the file.
+constexpr std::uint8_t kMaxRequestedFailureCount = 7;
+// A visit of one file takes about a thousandth of this.
+constexpr Duration kIntervalPerFile = 100us;
+
+SpoolFileView make_view(const std::string& path, const std::string& name, const QueuedFile& file,
+                        FileStatus status) {
+  return {path,
+          name,
+          file.stat.size,
+          file.stat.modification_time_ns,
+          file.stat.birth_time_ns,
+          status,
+          file.is_requested,
+          file.failure_count >= kMaxRequestedFailureCount,
+          file.is_temporary,
+          file.stat.inode};
+}
+
+std::optional<std::uint64_t> find_log_number(const InstanceTable& instances,
+                                             const std::string& path, const QueuedFile& file) {
+  return file.rule->follows ? instances.find_record(path, file.stat) : std::nullopt;
+}
+
+SpoolFileView make_view(const std::string& path, const Backlog::Entry& entry,
+                        const SpoolContext& context) {
+  const FileStatus status = entry.file.is_held()                ? FileStatus::kOnRequest
+                            : entry.state == FileState::kReady  ? FileStatus::kQueued
+                            : entry.state == FileState::kFailed ? FileStatus::kFailed
+                                                                : FileStatus::kOpen;
+  SpoolFileView view = make_view(path, path, entry.file, status);
+  if (context.requests.has_open_request())
+    view.log_number = find_log_number(context.instances, path, entry.file);
+  return view;
+}
+
+// Only a size that was read after `request_time` covers the lines before a request.
+SpoolFileView make_view(const Transfer& transfer, TimePoint request_time = {}) {
+  FileStatus status = transfer.is_finished() ? FileStatus::kUploading : FileStatus::kOpen;
+  const bool is_log = transfer.is_followed() && transfer.has_record();
+  if (is_log && transfer.is_idle() &&
+      transfer.get_committed_bytes() >= transfer.get_file().stat.size)
+    status = FileStatus::kCaughtUp;
+  SpoolFileView view = make_view(transfer.get_path(), transfer.get_name(), transfer.get_file(),
+                                 transfer.is_backing_off() ? FileStatus::kFailed : status);
+  if (transfer.is_followed())
+    view.log_number = is_log ? transfer.get_record_number() : transfer.find_record();
+  const bool is_rotated = !transfer.is_in_spool() || view.path != view.name;
+  const bool completes_soon =
+      !transfer.is_idle() && (transfer.is_finished() || (transfer.is_closed() && is_rotated));
+  if (is_log && !completes_soon && transfer.get_inspection_time() > request_time)
+    view.confirmed_size = transfer.get_confirmed_bytes();
+  return view;
+}
+
+}  // namespace
+
+Expected<> SpoolInventory::set_requests(const upload::TruckDocument& document) {
+  HAUL_TRY(context_.requests.set_requests(document, read_clocks()));
+  request_time_ = context_.now;
+  next_update_time_ = {};
+  apply_requests();
+  for (Transfer* transfer : dispatcher_.list_transfers()) {
+    if (transfer->get_file().is_requested) transfer->reopen_idle_log();
+  }
+  context_.requests.update_progress(std::bind_front(&SpoolInventory::visit_files, this),
+                                    /*is_complete=*/false, read_clocks());
+  return {};
+}
+
+bool SpoolInventory::is_requested(const std::string& path, const QueuedFile& file) const {
+  if (!context_.requests.has_open_request()) return false;
+  SpoolFileView view = make_view(path, path, file, FileStatus::kQueued);
+  view.log_number = find_log_number(context_.instances, path, file);
+  return context_.requests.is_requested(view, read_clocks());
+}
+
+void SpoolInventory::handle_saved_file(const Transfer& transfer) {
+  if (!context_.requests.record_saved_file(make_view(transfer), read_clocks())) return;
+  // In the same write as the file's completion.
+  context_.store.set_requests(context_.requests.get_state());
+}
+
+void SpoolInventory::handle_truncation(std::uint64_t number, const FileStat& stat,
+                                       TimePoint intact_time) {
+  context_.requests.record_truncation(number, {stat.inode, stat.birth_time_ns},
+                                      intact_time > request_time_);
+}
+
+void SpoolInventory::update(TimePoint scan_start_time,
+                            const std::vector<std::string>& unread_directories) {
+  if (context_.now < next_update_time_) return;
+  next_update_time_ = context_.now + kIntervalPerFile * std::ssize(backlog_.get_entries());
+  const auto walker = std::bind_front(&SpoolInventory::visit_files, this);
+  summary_ = control::summarize_spool(walker);
+  if (!context_.requests.has_open_request()) return;
+  const control::Clocks clocks = read_clocks();
+  // A copy turns out to continue a requested log only after its observation, and a truncation
+  // starts a log that is not requested.
+  bool has_changed_log = false;
+  visit_files([&](const SpoolFileView& file) {
+    has_changed_log |=
+        file.log_number && file.is_requested != context_.requests.is_requested(file, clocks);
+  });
+  if (has_changed_log) apply_requests();
+  std::set<std::uint64_t> truncated_logs;
+  for (const auto& [number, record] : context_.store.get_state().records) {
+    if (record.is_truncated) truncated_logs.insert(number);
+  }
+  if (context_.requests.update_progress(walker, scan_start_time >= request_time_, clocks,
+                                        unread_directories, truncated_logs))
+    apply_requests();
+}
+
+void SpoolInventory::apply_requests() {
+  const control::Clocks clocks = read_clocks();
+  for (const auto& [path, entry] : backlog_.get_entries()) {
+    QueuedFile file = entry.file;
+    file.is_requested = context_.requests.is_requested(make_view(path, entry, context_), clocks);
+    if (file.is_requested == entry.file.is_requested) continue;
+    if (file.is_requested) file.failure_count = 0;
+    const bool is_due = entry.state == FileState::kReady || entry.state == FileState::kHeld ||
+                        (entry.state == FileState::kFailed && file.is_requested);
+    FileState state = is_due ? FileState::kSettling : entry.state;
+    // A saved file is removed even if its request has ended.
+    if (file.is_held() && context_.instances.is_saved(path, file.stat))
+      state = FileState::kRetained;
+    backlog_.put_file(path, file, state, is_due ? compute_ready_time(file) : entry.timer);
+  }
+  for (Transfer* transfer : dispatcher_.list_transfers()) {
+    transfer->set_requested(context_.requests.is_requested(make_view(*transfer), clocks));
+  }
+}
+
+void SpoolInventory::visit_files(const control::FileVisitor& visitor) const {
+  // After a start, a saved file is queued again for its removal. A request has already counted it.
+  const auto is_counted = [this](const std::string& path, const QueuedFile& file) {
+    return file.is_requested && context_.instances.is_saved(path, file.stat);
+  };
+  for (const auto& [path, entry] : backlog_.get_entries()) {
+    if (entry.state == FileState::kRetained) continue;
+    if (!is_counted(path, entry.file)) visitor(make_view(path, entry, context_));
+  }
+  for (const Transfer* transfer : dispatcher_.list_transfers()) {
+    if (transfer->is_saved() || is_counted(transfer->get_path(), transfer->get_file())) continue;
+    // One that has ended without returning to the backlog is gone, or will be observed again.
+    if (!transfer->get_outcome() || transfer->get_outcome()->state)
+      visitor(make_view(*transfer, request_time_));
+  }
+}
+
+control::Clocks SpoolInventory::read_clocks() const {
+  const ClockReading reading = read_clocks_();
+  control::Clocks clocks{reading.system_time, reading.run_time};
+  if (reading.is_confirmed) clocks.server_time = std::chrono::seconds(reading.unix_seconds.value());
+  return clocks;
+}
+
+}  // namespace haul::agent
