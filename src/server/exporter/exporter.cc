@@ -1,3 +1,5 @@
+#include "server/exporter/exporter.h"
+
 #include "server/exporter/core/version_rules.h"
 #include "server/exporter/identity/archive_monitor.h"
 #include "server/exporter/identity/archive_owner.h"
