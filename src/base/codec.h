@@ -17,11 +17,22 @@
 #include "base/address.h"
 #include "base/bytes.h"
 
-#define HAUL_FIELDS(...)                              \
-  auto tie_fields() { return std::tie(__VA_ARGS__); } \
-  auto tie_fields() const { return std::tie(__VA_ARGS__); }
+// Templates, so that only a file that encodes a struct instantiates its tuple types.
+#define HAUL_FIELDS(...)                     \
+  template <typename Tie = ::haul::FieldTie> \
+  auto tie_fields() {                        \
+    return Tie::tie(__VA_ARGS__);            \
+  }                                          \
+  template <typename Tie = ::haul::FieldTie> \
+  auto tie_fields() const {                  \
+    return Tie::tie(__VA_ARGS__);            \
+  }
 
 namespace haul {
+
+struct FieldTie {
+  static auto tie(auto&... fields) { return std::tie(fields...); }
+};
 
 template <typename Value>
 concept HasFields = requires(Value value) { value.tie_fields(); };
