@@ -5,7 +5,7 @@
 set -euo pipefail
 cd "$(dirname "$0")/.."
 
-declare -A commits=([0.1.1]=5633514 [0.2.0]=0a752bc)
+declare -A commits=([0.1.1]=5633514 [0.2.0]=0a752bc [0.2.1]=85e5747)
 for version in "${@:?usage: scripts/build_release.sh VERSION...}"; do
   directory=build/releases/$version
   if [ -x "$directory/haul" ]; then continue; fi

@@ -12,7 +12,6 @@ from harness import wait_until
 from harness.export_checks import check_downloads, export_files, make_config, write_files
 from harness.export_targets import DirectoryTarget
 from harness.ingest_tier import IngestTier, read_status
-from harness.releases import get_released_binary
 from harness.s3_stub import S3Stub, StoredObject, make_error
 from test_archive import remove_file, run_get
 from test_archive_identity import wait_for_archive_check, wait_for_readiness
@@ -182,11 +181,9 @@ def find_exported_trucks(tier, server):
 # Not strict: the scrub of a moved member may write a manifest that a later member misses.
 @pytest.mark.xfail(raises=OutdatedCopyError, strict=False,
                    reason="journal/bugs/move_without_written_manifest_accepts_outdated_copy.md")
-@pytest.mark.parametrize("change", ["empty_disk", "upgrade"])
+@pytest.mark.parametrize("change", ["empty_disk"])
 def test_a_rolling_move_refuses_an_outdated_copy_without_the_writers_metadata(testbed, change):
-    former_stub, stub, new_binary = S3Stub(testbed), S3Stub(testbed), testbed.binary
-    if change == "upgrade":
-        testbed.binary = get_released_binary("0.2.0")
+    former_stub, stub = S3Stub(testbed), S3Stub(testbed)
     former_config = make_prefix_config(former_stub, "old", "evict = false")
     tier = IngestTier(testbed, former_config, 4)
     export_clip(tier, 1, "first")
@@ -197,7 +194,6 @@ def test_a_rolling_move_refuses_an_outdated_copy_without_the_writers_metadata(te
     if change == "empty_disk":
         wait_until(lambda: all(map(has_accepted_target, tier.servers)), "every server's claim")
     copy_archive(stub, former_stub)
-    testbed.binary = new_binary
     assert move_to_copy(tier, stub, first_server)
     wait_for_readiness(tier)
     export_clip(tier, 1)
@@ -446,12 +442,10 @@ def test_an_empty_disk_accepts_the_archive_after_an_accepted_loss(testbed):
     assert remove_file(server, files).returncode == 0
 
 
-@pytest.mark.parametrize("change", ["empty_disk", "upgrade"])
+@pytest.mark.parametrize("change", ["empty_disk"])
 @pytest.mark.parametrize("is_outdated", [True, False])
 def test_a_disk_without_a_stored_location_checks_the_copy(testbed, change, is_outdated):
-    stub, new_binary = S3Stub(testbed), testbed.binary
-    if change == "upgrade":
-        testbed.binary = get_released_binary("0.2.0")
+    stub = S3Stub(testbed)
     tier = IngestTier(testbed, make_prefix_config(stub, "old"), 3)
     export_files(tier, {"first": 1000})
     copy_archive(stub)
@@ -463,7 +457,6 @@ def test_a_disk_without_a_stored_location_checks_the_copy(testbed, change, is_ou
         del stub.objects[max(key for key in stub.objects if key.startswith("new/.haul/index/"))]
     server = tier.servers[0]
     server.process.kill()
-    testbed.binary = new_binary
     if change == "empty_disk":
         shutil.rmtree(server.data_directory)
     assert move_to_copy(tier, stub, server) != is_outdated

@@ -7,23 +7,19 @@ import pytest
 from harness import wait_until
 from harness.export_checks import export_files, make_config, write_files
 from harness.ingest_tier import IngestTier, read_status
-from harness.releases import get_released_binary
 from harness.s3_stub import S3Stub, make_error
 from test_archive import remove_file, run_get
 from test_archive_identity import wait_for_readiness
 
 
-@pytest.mark.parametrize("change", [None, "cluster_id", "upgrade", "empty_disk"])
+@pytest.mark.parametrize("change", [None, "cluster_id", "empty_disk"])
 def test_a_member_with_a_mistyped_prefix_confirms_no_removal(testbed, change):
-    stub, new_binary = S3Stub(testbed), testbed.binary
-    if change == "upgrade":
-        testbed.binary = get_released_binary("0.2.0")
+    stub = S3Stub(testbed)
     tier = IngestTier(testbed, make_config(stub, export_delay="1s"), 3)
     files = export_files(tier, {"clip": 1000})
     tier.wait_for_metric("exported_uploads", 3)
     server = tier.servers[2]
     server.process.kill()
-    testbed.binary = new_binary
     if change == "empty_disk":
         shutil.rmtree(server.data_directory)
     cluster_id = stub.objects[".haul/cluster-id"].content.decode().strip()

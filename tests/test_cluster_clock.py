@@ -12,7 +12,6 @@ from harness.agents import Agent
 from harness.fault_cluster import FAKETIME_LIBRARY
 from harness.monitoring import MonitoredServer, start_monitored_cluster
 from harness.ports import reserve_port
-from harness.releases import get_released_binary
 from harness.uploads import Route
 from test_fleet_clocks import restart_server
 
@@ -136,51 +135,3 @@ def test_fast_server_keeps_and_delivers_requests(testbed, monkeypatch):
         agent.add_file(name, 10)
     agent.start()
     agent.wait_until_empty()
-
-
-def start_mixed_cluster(testbed, monkeypatch, old_server_count):
-    """The last `old_server_count` servers run release 0.2.0."""
-    servers = start_monitored_cluster(testbed, is_routable=False)
-    with monkeypatch.context() as context:
-        context.setattr(testbed, "binary", get_released_binary("0.2.0"))
-        for server in servers[-old_server_count:]:
-            restart_server(server, monkeypatch, "+0d")
-    return servers
-
-
-@pytest.mark.parametrize("old_server_count", [1, pytest.param(2, marks=pytest.mark.xfail(
-    strict=True, raises=AssertionError, reason="release 0.2.0 reports no clock"))])
-def test_fast_server_keeps_requests_during_an_upgrade(testbed, monkeypatch, old_server_count):
-    server, peer, _ = start_mixed_cluster(testbed, monkeypatch, old_server_count)
-    assert peer.run_admin("request", "--truck", "truck-1", "clip.mp4").returncode == 0
-    request_id = json.loads(peer.run_admin("fleet requests", "--json").stdout)["id"]
-    restart_server(server, monkeypatch, "+45d")
-    time.sleep(3)  # Exceeds the interval of the queries for the peers' clocks.
-    assert "pending" in server.run_admin("fleet requests").stdout
-    agent = Agent(Route(testbed, server, ["--network", "udp", "--server", server.address]))
-    agent.start()
-    agent.wait_for_log("received the request")
-    assert server.run_admin("fleet cancel", "--truck", "truck-1", request_id).returncode == 0
-
-
-def test_request_through_a_slow_server_stays_open_during_an_upgrade(testbed, monkeypatch):
-    server, *peers = start_mixed_cluster(testbed, monkeypatch, 1)
-    restart_server(server, monkeypatch, "-45d")
-    time.sleep(3)  # Exceeds the interval of the queries for the peers' clocks.
-    assert server.run_admin("request", "--truck", "truck-1", "clip.mp4").returncode == 0
-    for member in (server, *peers):
-        assert "pending" in member.run_admin("fleet requests").stdout
-
-
-@pytest.mark.xfail(strict=True, raises=AssertionError,
-                   reason="journal/bugs/slow_peer_reopens_expired_request.md")
-def test_slow_peer_reopens_no_expired_request_during_an_upgrade(testbed, monkeypatch):
-    server, slow_server, old_server = start_mixed_cluster(testbed, monkeypatch, 1)
-    assert server.run_admin("request", "--truck", "truck-1", "clip.mp4").returncode == 0
-    with monkeypatch.context() as context:
-        context.setattr(testbed, "binary", get_released_binary("0.2.0"))
-        restart_server(old_server, monkeypatch, "+32d")
-    restart_server(slow_server, monkeypatch, "+27d")
-    restart_server(server, monkeypatch, "+32d")
-    time.sleep(3)  # Exceeds the interval of the queries for the peers' clocks.
-    assert json.loads(server.run_admin("fleet requests", "--json").stdout)["state"] == "expired"

@@ -18,7 +18,6 @@ from harness.export_targets import BUCKET, PREFIX, DirectoryTarget
 from harness.fault_cluster import FAKETIME_LIBRARY
 from harness.ingest_tier import IngestTier, list_uploads, read_status
 from harness.namespaces import run_checked
-from harness.releases import get_released_binary
 from harness.s3_stub import S3Stub, make_error
 
 MARKER = b"erase-me"
@@ -244,36 +243,6 @@ def test_a_forward_step_adds_no_age_to_an_earlier_boot(testbed, monkeypatch, ser
         assert list_names(tier.servers[0]) == [("truck-1", "clip")]
     reboot_servers("+76h")  # The three downtimes add up to 26 hours.
     assert list_names(tier.servers[0]) == []
-
-
-@pytest.mark.skipif(not FAKETIME_LIBRARY, reason="libfaketime is not installed")
-def test_a_forward_step_during_an_upgrade_adds_no_age(testbed, monkeypatch):
-    with monkeypatch.context() as context:
-        context.setattr(testbed, "binary", get_released_binary("0.2.0"))
-        tier = IngestTier(testbed, "", 3)
-        tier.send_files(write_files(testbed, {"clip": 10}))
-    offset_path = testbed.make_path("clock-offset")
-    offset_path.write_text("+1h\n")
-    monkeypatch.setattr(testbed, "start_haul", functools.partial(testbed.start_haul, wrapper=[
-        "env", f"LD_PRELOAD={FAKETIME_LIBRARY}", f"FAKETIME_TIMESTAMP_FILE={offset_path}",
-        "FAKETIME_NO_CACHE=1", "FAKETIME_DONT_FAKE_MONOTONIC=1", "FAKETIME_FORCE_MONOTONIC_FIX=0"]))
-
-    def upgrade_server(server):
-        assert server.process.stop() == 0
-        server.start()
-        wait_until(lambda: server.run_admin("list").returncode == 0, "the answers of the peers")
-
-    first_server, *peers = tier.servers
-    upgrade_server(first_server)
-    time.sleep(2)  # Exceeds the interval of the clock's readings.
-    offset_path.with_suffix(".new").write_text("+26h\n")
-    offset_path.with_suffix(".new").replace(offset_path)
-    time.sleep(2)
-    for peer in peers:
-        upgrade_server(peer)
-    wait_until(lambda: first_server.run_admin("erase", "--older-than", "1d", "--yes").returncode
-               == 0, "a complete erasure")
-    assert list_names(first_server) == [("truck-1", "clip")]
 
 
 @pytest.mark.privileged

@@ -210,6 +210,6 @@ def test_an_agent_continues_from_its_state_and_spool(testbed, release, deploymen
     if release == "0.1.1":  # The saved file and the prefix keep their versions.
         assert offsets == [*SPOOLED_SIZES.items()]
         missing_bytes -= sum(offset for _, offset in old_offsets)
-    else:  # Its records name inodes, which the extraction changed. See test_rolling_upgrade.py.
+    else:  # Its records name inodes, which the extraction changed. See test_upgrade.py.
         assert offsets == sorted([*SPOOLED_SIZES.items(), *old_offsets])
     tier.wait_for_metric("committed_bytes_total", len(tier.servers) * missing_bytes)

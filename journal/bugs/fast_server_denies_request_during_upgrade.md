@@ -1,4 +1,4 @@
-# A fast server denies a request during an upgrade (open)
+# A fast server denies a request during an upgrade
 
 **Found by** an independent test of fleet control.
 
@@ -13,4 +13,6 @@
 **Open.** If both peers run 0.2.0, the server knows only its own clock, like a single server, and reads the same times as a correct one whose
 requests have expired. Answering "unavailable" would block `fleet requests` in each upgrade with correct clocks and an expired request.
 
-**Test.** `test_fast_server_keeps_requests_during_an_upgrade` and `test_request_through_a_slow_server_stays_open_during_an_upgrade` failed without the fix. The case with two old peers is an expected failure.
+**Fix.** [Servers upgrade together](../upgrade-together.md), so no server of 0.2.0 is a peer.
+
+**Test.** `tests/test_upgrade.py` checks the refusal.

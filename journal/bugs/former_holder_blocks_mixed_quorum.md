@@ -1,4 +1,4 @@
-# A recorded former holder blocks a quorum with a replica of 0.2.0 (open)
+# A recorded former holder blocks a quorum with a replica of 0.2.0
 
 **Found by** an independent test of [the check before a removal](removal_accepts_holder_of_damaged_copies.md), which extended it to complete files.
 
@@ -7,6 +7,8 @@
 
 **Cause.** Former holders never expire, and a query needs two replicas that store them. Release 0.2.0 drops the field.
 
-**Why it stays open.** No fix was tried. Ignoring the field in the write-back would let a later query forget bytes that only the holder has, and the check that records it prevents a loss.
+**Why it stayed open in 0.2.1.** No fix was tried. Ignoring the field in the write-back would let a later query forget bytes that only the holder has, and the check that records it prevents a loss.
 
-**Test.** `tests/known_issues/core/former_holder_blocks_mixed_quorum.py`.
+**Fix.** [Servers upgrade together](../upgrade-together.md), so no server of 0.2.0 is a peer.
+
+**Test.** `tests/test_upgrade.py` checks the refusal.

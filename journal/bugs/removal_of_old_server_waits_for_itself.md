@@ -1,4 +1,4 @@
-# The removal of a server of 0.2.0 can wait for itself (open)
+# The removal of a server of 0.2.0 can wait for itself
 
 **Found by** an independent test of [the wait for such a server](old_release_disables_removal_check.md), which introduced it.
 
@@ -6,7 +6,9 @@
 
 **Cause.** A drained server counts as a peer that ignores former holders, since it may answer queries.
 
-**Why it stays open.** Without the wait, the removal of the last intact copy succeeds. Upgrading the server, sending or removing the file, or `--lost` for a dead holder ends it.
+**Why it stayed open in 0.2.1.** Without the wait, the removal of the last intact copy succeeds. Upgrading the server, sending or removing the file, or `--lost` for a dead holder ends it.
 The status and the manual now offer the removal only for a server that is already drained.
 
-**Test.** `tests/known_issues/core/removal_of_old_server_waits_for_itself.py`.
+**Fix.** [Servers upgrade together](../upgrade-together.md), so no server of 0.2.0 is a peer.
+
+**Test.** `tests/test_upgrade.py` checks the refusal.

@@ -1,4 +1,4 @@
-# A slow peer reopens an expired request during an upgrade (open)
+# A slow peer reopens an expired request during an upgrade
 
 **Found by** an independent test of [the fix for tied clocks](fast_server_denies_request_during_upgrade.md), which caused it.
 
@@ -10,4 +10,6 @@
 
 **Rejected.** Undoing the fix. A fast server then withholds valid requests and denies their cancellation, which is worse than a late upload of a file that an operator had requested.
 
-**Test.** `test_slow_peer_reopens_no_expired_request_during_an_upgrade`, an expected failure.
+**Fix.** [Servers upgrade together](../upgrade-together.md), so no server of 0.2.0 is a peer.
+
+**Test.** `tests/test_upgrade.py` checks the refusal.

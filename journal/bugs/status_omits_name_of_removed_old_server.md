@@ -1,4 +1,4 @@
-# The status gives only the id of a removed server of 0.2.0 (open)
+# The status gives only the id of a removed server of 0.2.0
 
 **Found by** an independent test of [the wait for such a server](stopped_old_release_blocks_handoff.md).
 
@@ -6,4 +6,6 @@
 
 **Cause.** Only the map has the servers' names. No fix was tried.
 
-**Test.** `tests/known_issues/core/status_omits_name_of_removed_old_server.py`.
+**Fix.** [Servers upgrade together](../upgrade-together.md), so no server of 0.2.0 is a peer.
+
+**Test.** `tests/test_upgrade.py` checks the refusal.

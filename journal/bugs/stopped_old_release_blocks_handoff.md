@@ -1,4 +1,4 @@
-# A drained and stopped server of release 0.2.0 blocks a handoff (open)
+# A drained and stopped server of release 0.2.0 blocks a handoff
 
 **Found by** an independent test of the handoff. Release 0.2.0 skips no only copy at all.
 
@@ -12,4 +12,6 @@ trucks and queries when it returns, and would answer with less than the committe
 **Mitigation.** `haul status` of the receiver names the server. `cluster remove` of it is accepted during the handoff, and ends the wait. A receiver that has restarted
 since that server stopped does not know its release, and does not wait.
 
-**Test.** The expected failure in `LastCopyOfTailTest.StatusNamesAStoppedDrainedPeerThatIgnoresFormerHolders`. Its check of the status was seen to fail without the mitigation.
+**Fix.** [Servers upgrade together](../upgrade-together.md), so no server of 0.2.0 is a peer.
+
+**Test.** `tests/test_upgrade.py` checks the refusal.

@@ -13,3 +13,7 @@ def get_released_binary(version: str) -> Path:
     if not path.exists():
         pytest.skip(f"needs `scripts/build_release.sh {version}`")
     return path
+
+
+def get_previous_binary() -> Path:
+    return get_released_binary("0.2.1")

@@ -43,7 +43,7 @@ Expected<> read_entry(const Json& upload, catalog::CatalogEntry& entry) {
   entry.committed_offset = upload.at("committed_offset");
   entry.generation = upload.at("generation");
   entry.completion_sequence = upload.at("completion_sequence");
-  entry.ordinal.value = upload.value("sequence", entry.completion_sequence);  // Not in 0.2.0.
+  entry.ordinal.value = upload.at("sequence");
   if (!upload.at("export_key").is_null()) entry.export_key = upload.at("export_key");
   return {};
 }

@@ -87,7 +87,7 @@ Expected<CatalogEntry> poll_version(Client& client, const upload::VersionKey& ke
   if (!newest && newest.error().cause != ErrorCause::kNotFound) return newest;
   auto entry = client.find_version(make_exact_query(key));
   if (!entry || entry->is_complete() || !newest) return entry;
-  // A server of release 0.2.0 reports no ordinal of an incomplete version.
+  // An incomplete version that release 0.1 stored has no ordinal.
   const bool is_overtaken =
       entry->ordinal.value == 0 ? is_newest_complete : newest->ordinal > entry->ordinal;
   if (!is_overtaken) return entry;

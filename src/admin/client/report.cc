@@ -140,10 +140,7 @@ Expected<> visit_trucks(Client& client, TrucksRequest request,
   return {};
 }
 
-// Release 0.2.0 omits the field.
-bool is_page_complete(const Json& page) {
-  return page.value("complete", page.at("unreachable_servers").size() < 2);
-}
+bool is_page_complete(const Json& page) { return page.at("complete"); }
 
 Expected<> write_status(Client& client, bool is_json, const OutputWriter& write) {
   TrucksRequest request;

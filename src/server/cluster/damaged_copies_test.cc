@@ -80,13 +80,5 @@ TEST_P(DamagedRemainingCopiesTest, RemovingTheFilePermitsTheRemovalOfTheHolder) 
   EXPECT_TRUE(plan_holder_removal());
 }
 
-TEST_P(DamagedRemainingCopiesTest, HandoffWaitsWhileAPeerIgnoresFormerHolders) {
-  cluster_.set_clock_omission(1, true);
-  EXPECT_FALSE(drain_holder());
-  cluster_.set_clock_omission(1, false);
-  ASSERT_TRUE(cluster_.run_handoff(120s));
-  EXPECT_TRUE(has_error(plan_holder_removal(), ErrorCause::kUnavailable));
-}
-
 }  // namespace
 }  // namespace haul::cluster::testing

@@ -207,49 +207,6 @@ TEST_P(LastCopyOfTailTest, SizeIsDroppedOnceTheDrainedHolderHasAnEmptyDisk) {
   EXPECT_GE(read_size(), 1000U);
 }
 
-TEST_P(LastCopyOfTailTest, DrainWaitsWhileAPeerIgnoresFormerHolders) {
-  cluster_.set_clock_omission(replicas_[2], true);
-  drain_holder();
-  ASSERT_FALSE(cluster_.run_handoff(80s));
-  EXPECT_TRUE(cluster_.find_record(replicas_[1], file_).state.former_holders.empty());
-  cluster_.cut_power(replicas_[2]);
-  ASSERT_FALSE(cluster_.run_handoff(40s));
-  cluster_.set_clock_omission(replicas_[2], false);
-  cluster_.start_server(replicas_[2]);
-  EXPECT_TRUE(cluster_.run_handoff(120s));
-  expect_failing_reads();
-}
-
-TEST_P(LastCopyOfTailTest, RemovedPeerThatIgnoresFormerHoldersDelaysTheDrainOnlyWhileItRuns) {
-  cluster_.set_clock_omission(4, true);
-  cluster_.publish_map(add_spare());
-  const std::string name = cluster_.make_entry(4).name;
-  cluster_.publish_map(drain_server(cluster_.get_map(), name, false).value());
-  ASSERT_TRUE(cluster_.run_handoff(120s));
-  cluster_.publish_map(erase_server(cluster_.get_map(), name).value());
-  drain_holder();
-  ASSERT_FALSE(cluster_.run_handoff(80s));
-  cluster_.cut_power(4);
-  EXPECT_TRUE(cluster_.run_handoff(80s));
-}
-
-// The wait is an expected failure: journal/bugs/stopped_old_release_blocks_handoff.md.
-TEST_P(LastCopyOfTailTest, StatusNamesAStoppedDrainedPeerThatIgnoresFormerHolders) {
-  cluster_.set_clock_omission(4, true);
-  cluster_.publish_map(add_spare());
-  const std::string name = cluster_.make_entry(4).name;
-  cluster_.publish_map(drain_server(cluster_.get_map(), name, false).value());
-  ASSERT_TRUE(cluster_.run_handoff(120s));
-  cluster_.cut_power(4);
-  drain_holder();
-  EXPECT_NONFATAL_FAILURE(EXPECT_TRUE(cluster_.run_handoff(80s)), "run_handoff");
-  const Node& receiver = cluster_.get_node(6 - replicas_[0] - replicas_[1] - replicas_[2]);
-  const std::string failure = receiver.get_status().repair_failure;
-  EXPECT_NE(failure.find(name + ", of release 0.2.0"), std::string::npos) << failure;
-  cluster_.publish_map(erase_server(cluster_.get_map(), name).value());
-  EXPECT_TRUE(cluster_.run_handoff(80s));
-}
-
 TEST_P(LastCopyOfTailTest, LastReportOfAReplacedReplicaDoesNotBlockTheRemoval) {
   drain_holder();
   ASSERT_TRUE(cluster_.run_handoff(80s));

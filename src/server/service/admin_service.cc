@@ -150,7 +150,7 @@ Expected<> AdminService::get_status(const Exchange& exchange) {
 Expected<> AdminService::list_trucks(const Exchange& exchange) {
   const auto request = admin::parse_trucks_request(exchange.parameters);
   HAUL_TRY(request);
-  // Commands of release 0.2.0 take an incomplete page for the fleet, unless they skip a server.
+  // A client that has skipped no server can get a complete answer from another one.
   if (!fleet_.get_local_trucks().is_access_current() && request->skipped_servers.empty()) {
     return make_error(ErrorCause::kUnavailable,
                       "this server is starting, and too few others have answered");

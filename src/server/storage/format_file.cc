@@ -20,7 +20,8 @@ Expected<DirectoryFormat> read_format_file(FileSystem& file_system) {
     if (const auto store_id = decode<std::uint64_t>(frame->payload)) {
       return DirectoryFormat{.version = 1, .store_id = *store_id};
     }
-  } else if (const auto format = decode_tagged<DirectoryFormat>(frame->payload)) {
+  } else if (auto format = decode_tagged<DirectoryFormat>(frame->payload)) {
+    format->version = frame->format_version;
     return *format;
   }
   return make_error(ErrorCause::kDamaged, "the index is damaged: {} is malformed", name);

@@ -5,6 +5,7 @@
 
 #include "base/file.h"
 #include "server/storage/file_names.h"
+#include "server/storage/format_file.h"
 #include "server/storage/frame.h"
 #include "server/storage/migration.h"
 #include "server/storage/testing/store_harness.h"
@@ -24,6 +25,9 @@ TestFile make_sample_file(const std::string& name, std::size_t size) {
   return {
       {"truck", name, upload::derive_upload_id(seal)}, seal, SharedBytes::take(std::move(content))};
 }
+
+// The current format has a sample once it is released.
+constexpr std::uint32_t kNewestSampleVersion = 2;
 
 class FormatTest : public ::testing::Test, public StoreHarness {
  protected:
@@ -54,7 +58,7 @@ class FormatTest : public ::testing::Test, public StoreHarness {
 };
 
 TEST_F(FormatTest, OpensAndContinuesTheSampleOfEveryVersion) {
-  for (std::uint32_t version = 1; version <= kFormatVersion; ++version) {
+  for (std::uint32_t version = 1; version <= kNewestSampleVersion; ++version) {
     load_sample(version);
     ASSERT_TRUE(open_store());
     EXPECT_TRUE(is_content(read_file(in_table_), in_table_));
@@ -68,8 +72,14 @@ TEST_F(FormatTest, OpensAndContinuesTheSampleOfEveryVersion) {
   }
 }
 
-TEST_F(FormatTest, MigratesToTheSameRecordsThroughKillsPowerLossesAndDiskErrors) {
-  load_sample(1);
+class MigrationCrashTest : public FormatTest,
+                           public ::testing::WithParamInterface<std::uint32_t> {};
+
+INSTANTIATE_TEST_SUITE_P(Formats, MigrationCrashTest, ::testing::Range(1U, kFormatVersion));
+
+TEST_P(MigrationCrashTest, MigratesToTheSameRecordsThroughKillsPowerLossesAndDiskErrors) {
+  load_sample(GetParam());
+  const std::uint64_t max_step_count = GetParam() == 1 ? 45 : 7;
   const auto sample = get_disk().take_snapshot();
   ASSERT_TRUE(open_store());
   const std::vector<UploadRecord> expected = scan_records({});
@@ -85,7 +95,7 @@ TEST_F(FormatTest, MigratesToTheSameRecordsThroughKillsPowerLossesAndDiskErrors)
       // Inside a job, each file operation is a step. The migration writes several tables.
       disk.submit([&] { migrate_directory(disk.get_file_system(), {.journal_bytes = 100}); },
                   [] {});
-      for (std::uint64_t count = random.draw_below(45);
+      for (std::uint64_t count = random.draw_below(max_step_count);
            count > 0 && disk.get_next_deadline() != kNever; --count) {
         disk.process(std::max(get_time(), disk.get_next_deadline()));
       }
@@ -95,6 +105,7 @@ TEST_F(FormatTest, MigratesToTheSameRecordsThroughKillsPowerLossesAndDiskErrors)
     disk.get_conditions() = {};
     ASSERT_TRUE(open_store()) << round;
     restart_after_power_loss();
+    ASSERT_EQ(read_format_file(disk.get_file_system()).value().version, kFormatVersion) << round;
     ASSERT_EQ(scan_records({}), expected) << round;
     ASSERT_TRUE(is_content(read_file(in_journal_), in_journal_)) << round;
   }
@@ -109,6 +120,15 @@ TEST_F(FormatTest, LeavesFormatOneUnchangedOnADiskWithoutSpaceForTheMigration) {
   EXPECT_EQ(migrate_directory(file_system, {.journal_bytes = 100}).error().cause,
             ErrorCause::kNoSpace);
   EXPECT_EQ(file_system.list_files().value(), names);
+}
+
+TEST_F(FormatTest, MigratesFormatTwoOnAFullDisk) {
+  load_sample(2);
+  FileSystem& file_system = get_disk().get_file_system();
+  ASSERT_EQ(read_format_file(file_system).value().version, 2U);
+  get_disk().get_conditions().capacity_bytes = get_disk().get_used_bytes();
+  ASSERT_TRUE(migrate_directory(file_system, {}));
+  EXPECT_EQ(read_format_file(file_system).value().version, kFormatVersion);
 }
 
 TEST_F(FormatTest, FreesWhatACrashOfFormatOneLeftAfterASegmentsLastExtent) {
@@ -132,7 +152,7 @@ TEST_F(FormatTest, FreesWhatACrashOfFormatOneLeftAfterASegmentsLastExtent) {
 }
 
 TEST_F(FormatTest, RefusesANewerVersion) {
-  load_sample(kFormatVersion);
+  load_sample(kNewestSampleVersion);
   const AlignedBuffer frames = encode_frame(0, encode(std::uint64_t{1}));
   const MutableBytes frame = frames.get_bytes().first(kFrameHeaderSize + sizeof(std::uint64_t));
   store_big_endian(&frame[8], kFormatVersion + 1);
@@ -142,7 +162,7 @@ TEST_F(FormatTest, RefusesANewerVersion) {
               ::testing::HasSubstr(fmt::format("has format version {}", kFormatVersion + 1)));
 }
 
-// Run it once with --gtest_also_run_disabled_tests after raising kFormatVersion.
+// Run it once with --gtest_also_run_disabled_tests when a format is released.
 TEST_F(FormatTest, DISABLED_WritesTheSampleOfTheCurrentVersion) {
   for (const TestFile& file : {in_table_, removed_}) upload_file(file);
   upload_prefix(partial_, 1001);

@@ -8,7 +8,8 @@
 
 namespace haul::storage {
 
-inline constexpr std::uint32_t kFormatVersion = 2;
+// Format 3 only appends fields to format 2, so a directory may have frames of both.
+inline constexpr std::uint32_t kFormatVersion = 3;
 inline constexpr std::size_t kFrameHeaderSize = 24;
 
 std::uint32_t compute_crc32c(Bytes data);

@@ -30,7 +30,7 @@ Expected<> open_tables(const std::vector<std::uint64_t>& numbers, RecoveredIndex
   });
   for (const auto& table : tables) {
     const TableSummary& summary = table->get_summary();
-    if (table->get_format_version() != index.format.version ||
+    if (table->has_format1() != (index.format.version == 1) ||
         summary.last_sequence <= index.last_sequence) {
       obsolete_names.push_back(table->get_name());
       continue;
@@ -77,7 +77,7 @@ Expected<std::uint64_t> read_journal(FileSystem& file_system, const std::string&
   std::uint64_t end_offset = 0;
   for (std::size_t offset = 0; offset < buffer->get_bytes().size(); offset += kDiskBlockSize) {
     const auto frame = parse_frame(format.store_id, buffer->get_bytes().subspan(offset));
-    if (!frame || frame->format_version != format.version) continue;
+    if (!frame || (frame->format_version == 1) != (format.version == 1)) continue;
     const std::uint64_t frame_size = get_frame_size(frame->payload.size());
     end_offset = std::max(end_offset, offset + 2 * frame_size);  // It may be a first copy.
     std::uint64_t sequence = 0;

@@ -40,9 +40,7 @@ class IndexTable {
 
   [[nodiscard]] const std::string& get_name() const { return name_; }
   [[nodiscard]] const TableSummary& get_summary() const { return summary_; }
-  [[nodiscard]] std::uint32_t get_format_version() const {
-    return format1_partition_ ? 1 : kFormatVersion;
-  }
+  [[nodiscard]] bool has_format1() const { return static_cast<bool>(format1_partition_); }
   // Without the summary, so nearly the file's size.
   [[nodiscard]] std::uint64_t get_byte_count() const;
   // False means that the key is absent. Without `may_block`, it uses only a cached filter.

@@ -137,7 +137,7 @@ struct StreamReport {
   std::optional<Rejected> rejected;
   bool is_aborted = false;
   // From a listener, the longest pause between the opener's reports that it requests; from an
-  // opener, the one that it keeps. 0 from a release that is silent while it is idle.
+  // opener, the one that it keeps. 0 in a stream's last report.
   std::uint32_t idle_interval_ms = 0;
   HAUL_FIELDS(stream_id, is_known, position, receipt, rejected, is_aborted, idle_interval_ms)
 };

@@ -3,6 +3,13 @@
 namespace haul::cluster {
 namespace {
 
+// The first fields of a PeerFrame in every protocol version.
+struct ProtocolRange {
+  std::uint32_t min_version = 0;
+  std::uint32_t max_version = 0;
+  HAUL_FIELDS(min_version, max_version)
+};
+
 constexpr std::size_t kEntrySize = 160;
 
 template <typename Body>
@@ -82,16 +89,23 @@ void append_peer_frame(Buffer& output, const PeerFrame& frame) { append_tagged(o
 
 Expected<PeerFrame> decode_peer_frame(const SharedBytes& input) {
   std::optional<PeerFrame> frame = decode_tagged<PeerFrame>(input);
-  if (!frame || frame->channel > Channel::kBulk || frame->incarnation == 0) {
+  // The other fields of a refused protocol may have other types.
+  const std::optional<ProtocolRange> range =
+      frame ? ProtocolRange{frame->min_protocol_version, frame->max_protocol_version}
+            : decode_tagged<ProtocolRange>(input);
+  if (range && range->max_version != 0 &&
+      (range->min_version > kMaxPeerProtocolVersion ||
+       range->max_version < kMinPeerProtocolVersion)) {
+    return make_error(ErrorCause::kUnsupportedVersion,
+                      "the peer speaks protocol versions {} to {}, and this server {} to {}; stop "
+                      "all servers, install the same release on each, and start all",
+                      range->min_version, range->max_version, kMinPeerProtocolVersion,
+                      kMaxPeerProtocolVersion);
+  }
+  if (!frame || frame->max_protocol_version == 0 || frame->channel > Channel::kBulk ||
+      frame->incarnation == 0) {
     return make_error(ErrorCause::kProtocolViolation, "peer frame of {} bytes is malformed",
                       input.size());
-  }
-  if (frame->min_protocol_version > kMaxPeerProtocolVersion ||
-      frame->max_protocol_version < kMinPeerProtocolVersion) {
-    return make_error(ErrorCause::kUnsupportedVersion,
-                      "the peer speaks protocol versions {} to {}, and this server {} to {}",
-                      frame->min_protocol_version, frame->max_protocol_version,
-                      kMinPeerProtocolVersion, kMaxPeerProtocolVersion);
   }
   return std::move(*frame);
 }

@@ -84,5 +84,16 @@ TEST(PeerFrameTest, AcceptsALaterProtocolUnlessItExcludesThisOne) {
             ErrorCause::kUnsupportedVersion);
 }
 
+TEST(PeerFrameTest, RefusesProtocolTwoWithTheUpgradeStepWhateverItsOtherFields) {
+  Buffer encoded =
+      encode_peer_frame({.min_protocol_version = 2, .max_protocol_version = 2, .incarnation = 1});
+  for (int round = 0; round < 2; ++round) {
+    const Error error = decode_peer_frame(SharedBytes::take(Buffer(encoded))).error();
+    EXPECT_EQ(error.cause, ErrorCause::kUnsupportedVersion);
+    EXPECT_NE(error.message.find("stop all servers"), std::string::npos) << error.message;
+    encoded.insert(encoded.end(), {0x72, 0x01, 0xff});  // A malformed entry of `messages`.
+  }
+}
+
 }  // namespace
 }  // namespace haul::cluster

@@ -103,11 +103,16 @@ Expected<> EtcdAgent::run_round(const NodeView& node) {
     delivered_map_ = stored->map;
     map_handler_(*stored->map);
   }
-  // Only a working server of this cluster, which its peers reach, writes anything.
-  if (!node.report.is_alive ||
-      (stored->map && stored->map->cluster_id && stored->map->cluster_id != node.cluster_id)) {
-    return {};
+  const bool has_other_cluster_id =
+      stored->map && stored->map->cluster_id && stored->map->cluster_id != node.cluster_id;
+  // Peers of another protocol version cannot reach this server. Its report keeps them from
+  // replacing it.
+  if (!node.report.is_alive && !node.report.refused_peers.empty() &&
+      (!has_other_cluster_id || !node.cluster_id)) {
+    return publish_report(node.report);
   }
+  // Otherwise only a working server of this cluster, which its peers reach, writes anything.
+  if (!node.report.is_alive || has_other_cluster_id) return {};
   const Expected<bool> is_restored = restore_map(node, *stored);
   HAUL_TRY(is_restored);
   HAUL_TRY(publish_report(node.report));
@@ -135,17 +140,16 @@ Expected<> EtcdAgent::supervise_cluster() {
           spdlog::warn("replacing server {}, which has been missing for {} s",
                        next->find_handoff_server()->name, to_seconds(replacement_timeout_));
         }
-        std::vector<std::string> missing_servers = list_missing_servers(latest, reports);
         std::string replacement_failure;
-        for (const std::string& name : missing_servers) {
-          if (next || !may_replace || reports.contains(name)) continue;
+        for (const std::string& name : list_overdue_servers(latest, reports)) {
+          if (next || !may_replace) continue;
           const Expected<ClusterMap> drain = plan_drain(latest, reports, name, false);
           if (drain || drain.error().cause != ErrorCause::kNoSpace) continue;
           replacement_failure =
               fmt::format("server {} is not replaced: {}", name, drain.error().message);
         }
         const std::scoped_lock lock(mutex_);
-        status_.missing_servers = std::move(missing_servers);
+        status_.missing_servers = list_missing_servers(latest, reports);
         status_.replacement_failure = std::move(replacement_failure);
         return std::move(next).value_or(latest);
       });

@@ -14,9 +14,10 @@ constexpr const char* kMapKey = "map";
 constexpr std::string_view kServersPrefix = "servers/";
 constexpr std::string_view kAliveSuffix = "/alive";
 constexpr std::string_view kEpochSuffix = "/epoch";
-// Words after a report's numbers, which earlier releases ignore.
+// Words after a report's numbers. Unknown ones are ignored.
 constexpr std::string_view kFirstScanWord = "first_scan";
 constexpr std::string_view kNeededHolderWord = "needs";
+constexpr std::string_view kRefusedPeerWord = "refuses";
 constexpr Duration kAliveLifetime = 5s;
 constexpr int kMaxChangeAttemptCount = 10;
 
@@ -31,6 +32,9 @@ std::string format_report(const cluster::ServerReport& report) {
   for (const cluster::ServerId holder : report.needed_holders) {
     text += fmt::format(" {} {}", kNeededHolderWord, holder);
   }
+  for (const cluster::ServerId peer : report.refused_peers) {
+    text += fmt::format(" {} {}", kRefusedPeerWord, peer);
+  }
   return text;
 }
 
@@ -42,7 +46,7 @@ void parse_report(const std::string& text, cluster::ServerReport& report) {
       space.free_bytes) {
     report.space = space;
   }
-  report.needs_upgrade = !(numbers >> report.lacks_space);
+  numbers >> report.lacks_space;
   cluster::PartitionIndex partition = 0;
   for (std::uint64_t byte_count = 0; report.space && numbers >> partition >> byte_count;) {
     report.space->large_partition_bytes[partition] = byte_count;
@@ -52,6 +56,9 @@ void parse_report(const std::string& text, cluster::ServerReport& report) {
     report.is_first_scan_running |= word == kFirstScanWord;
     if (cluster::ServerId holder = 0; word == kNeededHolderWord && numbers >> holder) {
       report.needed_holders.insert(holder);
+    }
+    if (cluster::ServerId peer = 0; word == kRefusedPeerWord && numbers >> peer) {
+      report.refused_peers.insert(peer);
     }
   }
 }
@@ -138,6 +145,7 @@ Expected<> MapRegistry::publish_report(const std::string& name, const cluster::S
     if (entry == entries->end() || entry->value != state->value) state->value.reset();
   }
   HAUL_TRY(refresh_key(epoch_key_, key, format_report(report), replacement_timeout));
+  if (!report.is_alive) return {};
   return refresh_key(alive_key_, alive_key, "", std::min(kAliveLifetime, replacement_timeout));
 }
 

@@ -167,6 +167,9 @@ void PeerConnection::consume_plaintext(Bytes& input) {
 void PeerConnection::handle_frame(const SharedBytes& frame) {
   if (std::exchange(has_address_, true)) {
     Expected<cluster::PeerFrame> decoded = cluster::decode_peer_frame(frame);
+    if (!decoded && decoded.error().cause == ErrorCause::kUnsupportedVersion) {
+      handlers_->handle_refusal(peer_, decoded.error());
+    }
     if (!decoded) return close_connection(decoded.error().message);
     handlers_->handle_frame(peer_, std::move(*decoded));
   } else if (std::optional<SocketAddress> address = decode<SocketAddress>(frame)) {

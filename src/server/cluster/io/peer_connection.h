@@ -20,6 +20,8 @@ class PeerConnection {
   struct Handlers {
     std::function<void(cluster::ServerId sender, const SocketAddress& address)> handle_address;
     std::function<void(cluster::ServerId sender, cluster::PeerFrame frame)> handle_frame;
+    // The sender has another protocol version. The connection closes afterwards.
+    std::function<void(cluster::ServerId sender, const Error& error)> handle_refusal;
   };
 
   // Opens a connection, which fails unless the certificate names `recipient`.

@@ -32,7 +32,7 @@ struct OutgoingFrame {
 
 struct IncomingMessage {
   ServerId sender = 0;
-  std::variant<SocketAddress, PeerFrame> content;
+  std::variant<SocketAddress, PeerFrame, Error> content;
 };
 
 }  // namespace
@@ -46,7 +46,10 @@ class PeerTransport::Worker final : private Task {
         incoming_(loop_, owner.loop_,
                   [&owner, handler](IncomingMessage item) {
                     if (auto* message = std::get_if<PeerFrame>(&item.content)) {
+                      owner.refusals_.erase(item.sender);
                       handler(item.sender, std::move(*message));
+                    } else if (const auto* error = std::get_if<Error>(&item.content)) {
+                      owner.refusals_[item.sender] = {owner.loop_.get_time(), error->message};
                     } else {
                       owner.announced_addresses_[item.sender] =
                           std::get<SocketAddress>(item.content);
@@ -57,6 +60,9 @@ class PeerTransport::Worker final : private Task {
                   },
                   [this](ServerId sender, PeerFrame frame) {
                     incoming_.send({sender, std::move(frame)});
+                  },
+                  [this](ServerId sender, const Error& error) {
+                    incoming_.send({sender, error});
                   }},
         tls_context_(credentials),
         registration_(loop_.add_task(*this, runtime::TaskPhase::kOutput)),

@@ -1,6 +1,7 @@
 // Carries frames between servers over TCP with mutual TLS, on its own threads.
 #pragma once
 
+#include <map>
 #include <memory>
 #include <vector>
 
@@ -15,6 +16,11 @@ namespace haul::cluster_runtime {
 class PeerTransport {
  public:
   using FrameHandler = std::function<void(cluster::ServerId sender, cluster::PeerFrame)>;
+  // The last frame of a peer, if it was refused for its protocol version.
+  struct Refusal {
+    TimePoint time;
+    std::string message;
+  };
 
   // `handler` runs on the thread of `loop`, which must not run after the transport's destruction.
   static Expected<std::unique_ptr<PeerTransport>> start(runtime::EventLoop& loop,
@@ -31,6 +37,9 @@ class PeerTransport {
   void set_credentials(const tls::CredentialsPtr& credentials);
   [[nodiscard]] const SocketAddress& get_address() const { return address_; }
   [[nodiscard]] std::uint64_t get_dropped_frame_count() const;
+  [[nodiscard]] const std::map<cluster::ServerId, Refusal>& get_refusals() const {
+    return refusals_;
+  }
 
  private:
   class Worker;
@@ -42,6 +51,7 @@ class PeerTransport {
   FileDescriptor listener_;
   SocketAddress address_;
   std::map<cluster::ServerId, SocketAddress> announced_addresses_;
+  std::map<cluster::ServerId, Refusal> refusals_;
   std::vector<std::unique_ptr<Worker>> workers_;
   // In the order of first use. A hash would give both peers to one thread in half of all clusters.
   std::map<cluster::ServerId, std::size_t> recipient_indexes_;

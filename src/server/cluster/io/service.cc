@@ -11,6 +11,7 @@ namespace haul::cluster_runtime {
 namespace {
 
 constexpr Duration kReportInterval = 100ms;
+constexpr Duration kRefusalWarningDuration = 30s;
 
 }  // namespace
 
@@ -80,6 +81,7 @@ Expected<> Service::apply_static_map(ServiceConfig& config) {
 }
 
 void Service::start_etcd_agent(const ServiceConfig& config, runtime::EventLoop& loop) {
+  replacement_timeout_ = config.replacement_timeout;
   etcd_agent_ = std::make_unique<EtcdAgent>(
       config.etcd, config.node.name, config.replacement_timeout, get_node_view(),
       [this, &loop](cluster::ClusterMap map) {
@@ -95,7 +97,17 @@ ServiceStatus Service::get_status() const {
   ServiceStatus status{node_->get_status(runtime::read_clock()), node_->get_placement()};
   if (!status.node.repair_failure.empty())
     status.warnings.push_back("repair: " + status.node.repair_failure);
-  if (transport_) status.dropped_frame_count = transport_->get_dropped_frame_count();
+  if (transport_) {
+    status.dropped_frame_count = transport_->get_dropped_frame_count();
+    for (const auto& [peer, refusal] : transport_->get_refusals()) {
+      if (runtime::read_clock() - refusal.time >= kRefusalWarningDuration) continue;
+      const cluster::ServerEntry* server =
+          status.placement ? status.placement->find_server(peer) : nullptr;
+      if (server == nullptr) continue;
+      status.warnings.push_back(
+          fmt::format("server {} is refused: {}", server->name, refusal.message));
+    }
+  }
   if (etcd_agent_) {
     EtcdStatus etcd = etcd_agent_->get_status();
     status.is_etcd_reachable = etcd.is_reachable;
@@ -117,7 +129,13 @@ void Service::send_frame(cluster::ServerId recipient, cluster::PeerFrame frame) 
 }
 
 NodeView Service::get_node_view() const {
-  return {node_->get_placement(), node_->get_cluster_id(), node_->get_report()};
+  NodeView view{node_->get_placement(), node_->get_cluster_id(), node_->get_report()};
+  for (const auto& [peer, refusal] : transport_->get_refusals()) {
+    if (runtime::read_clock() - refusal.time < replacement_timeout_) {
+      view.report.refused_peers.insert(peer);
+    }
+  }
+  return view;
 }
 
 void Service::log_changes() {

@@ -53,6 +53,7 @@ class Service final : private Task {
   std::uint64_t map_version_ = 0;     // As last logged.
   std::optional<bool> is_caught_up_;  // As last logged.
   CpuMeter cpu_meter_;
+  Duration replacement_timeout_{};
   TimePoint next_report_time_;
   runtime::EventLoop::Registration registration_;
 };

@@ -19,7 +19,7 @@ inline constexpr std::size_t kMaxNameLength = 64;
 inline constexpr std::size_t kMaxAliasCount = 3;
 inline constexpr std::size_t kMaxHistoryLength = 128;
 inline constexpr std::size_t kMaxInterruptedHandoffCount = 64;
-// Only the drain of a missing member exceeds it. Release 0.2.0 rejects a map that does.
+// Only the drain of a missing member exceeds it.
 inline constexpr std::size_t kInterruptedHandoffSoftLimit = 32;
 inline constexpr std::uint32_t kDefaultPartitionCount = 16384;
 inline constexpr std::uint32_t kMaxPartitionCount = 65536;

@@ -180,13 +180,6 @@ Expected<ClusterMap> check_change_count(const ClusterMap& map, Expected<ClusterM
                       "only a member without a lease can be drained or replaced",
                       kInterruptedHandoffSoftLimit);
   }
-  for (const auto& [name, report] : reports) {
-    if (!report.is_alive || !report.needs_upgrade) continue;
-    return make_error(ErrorCause::kUnavailable,
-                      "the running handoff has reached its limit of {} changes; upgrade server {} "
-                      "to exceed it",
-                      kInterruptedHandoffSoftLimit, name);
-  }
   return next;
 }
 
@@ -241,6 +234,17 @@ std::vector<std::string> list_missing_servers(const ClusterMap& map, const Serve
   for (const ServerEntry& server : map.servers) {
     if (server.is_member() && !is_alive(reports, server.name)) names.push_back(server.name);
   }
+  return names;
+}
+
+std::vector<std::string> list_overdue_servers(const ClusterMap& map, const ServerReports& reports) {
+  std::vector<std::string> names = list_missing_servers(map, reports);
+  std::erase_if(names, [&](const std::string& name) {
+    const ServerId server = compute_server_id(name);
+    return reports.contains(name) || std::ranges::any_of(reports, [&](const auto& entry) {
+             return entry.second.refused_peers.contains(server);
+           });
+  });
   return names;
 }
 
@@ -304,8 +308,7 @@ std::optional<ClusterMap> plan_automatic_change(const ClusterMap& map, const Ser
       std::ranges::any_of(unfinished, std::bind_front(is_alive, std::cref(reports)))) {
     return std::nullopt;
   }
-  for (const std::string& name : list_missing_servers(map, reports)) {
-    if (reports.contains(name)) continue;
+  for (const std::string& name : list_overdue_servers(map, reports)) {
     if (Expected<ClusterMap> next = plan_drain(map, reports, name, false)) return std::move(*next);
   }
   return std::nullopt;

@@ -28,11 +28,12 @@ struct ServerReport {
   std::int64_t alive_revision = 0;  // Changes when it returns after its lease had expired.
   std::uint64_t merged_epoch = 0;   // As finished_epoch, for the records without their bytes.
   std::optional<DiskSpace> space;
-  bool lacks_space = false;    // Its disk refuses a copy that the running handoff gives it.
-  bool needs_upgrade = false;  // It runs release 0.2.0 or older.
+  bool lacks_space = false;  // Its disk refuses a copy that the running handoff gives it.
   // The servers whose copies a handoff has skipped, and whose bytes this replica still lacks.
   std::set<ServerId> needed_holders;
   bool is_first_scan_running = false;  // Until it ends, needed_holders may be incomplete.
+  // The peers whose protocol version it has refused within the replacement timeout.
+  std::set<ServerId> refused_peers;
 };
 
 // By server name. A server without an entry has been missing for the replacement timeout.
@@ -41,6 +42,8 @@ using ServerReports = std::map<std::string, ServerReport, std::less<>>;
 bool is_alive(const ServerReports& reports, std::string_view name);
 // The members that are not alive.
 std::vector<std::string> list_missing_servers(const ClusterMap& map, const ServerReports& reports);
+// Those of them without a report, except any that is only refused for its protocol version.
+std::vector<std::string> list_overdue_servers(const ClusterMap& map, const ServerReports& reports);
 
 // True if more than one member, and more than a tenth of them, are missing.
 bool is_partition_suspected(const ClusterMap& map, const ServerReports& reports);

@@ -150,7 +150,7 @@ TEST_F(MapChangeTest, AZoneChangeIsUnavailableUntilTheDrainHasEnded) {
 }
 
 TEST_F(MapChangeTest, OnlyTheDrainOfAMissingMemberExceedsTheLimitOfChanges) {
-  reports_["1"] = {.needs_upgrade = true};
+  reports_["1"] = {};
   while (map_.interrupted_handoffs.size() < kInterruptedHandoffSoftLimit) {
     map_ = plan_addition(map_, reports_, server_).value();
     map_ = plan_drain(map_, reports_, server_.name, false).value();
@@ -159,8 +159,16 @@ TEST_F(MapChangeTest, OnlyTheDrainOfAMissingMemberExceedsTheLimitOfChanges) {
   EXPECT_TRUE(has_error(plan_drain(map_, reports_, "2", false), ErrorCause::kUnavailable));
   for (const bool is_lost : {false, true}) EXPECT_TRUE(plan_drain(map_, reports_, "1", is_lost));
   EXPECT_TRUE(plan_addition(map_, reports_, server_, "1"));
-  reports_["2"].needs_upgrade = true;
-  EXPECT_TRUE(has_error(plan_drain(map_, reports_, "1", true), ErrorCause::kUnavailable));
+}
+
+TEST_F(MapChangeTest, AServerThatIsRefusedForItsProtocolIsNotReplaced) {
+  map_ = finish_handoff(map_);
+  reports_.erase("1");
+  ASSERT_TRUE(plan_automatic_change(map_, reports_, true));
+  reports_["2"].refused_peers = {compute_server_id("removed")};
+  EXPECT_TRUE(plan_automatic_change(map_, reports_, true));
+  reports_["2"].refused_peers = {compute_server_id("1")};
+  EXPECT_FALSE(plan_automatic_change(map_, reports_, true));
 }
 
 }  // namespace

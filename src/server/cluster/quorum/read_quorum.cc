@@ -3,20 +3,14 @@
 namespace haul::cluster {
 namespace {
 
-// Synced sizes would oblige a replica to bytes that may exist on only one disk. A replica of
-// release 0.2.0 cannot store the other two fields.
+// Synced sizes would oblige a replica to bytes that may exist on only one disk.
 UploadState select_written_back_fields(UploadState state) {
   state.synced_prefixes.clear();
-  state.last_append = {};
-  state.fenced_attempt = {};
   return state;
 }
 
-// Ignores the field that the merge itself derives, which release 0.2.0 cannot store either.
 bool includes_written_back_fields(const UploadState& state, const UploadState& part) {
-  UploadState merged = merge_states(state, select_written_back_fields(part));
-  merged.saved_modification_time_ns = state.saved_modification_time_ns;
-  return merged == state;
+  return merge_states(state, select_written_back_fields(part)) == state;
 }
 
 // One replica stored them with its bytes, and its state has spread although its bytes have not.

@@ -23,19 +23,6 @@ TEST(ReadQuorumTest, CompletionThatOvertakesItsBytesIsNotCommitted) {
   EXPECT_TRUE(quorum.find_committed_version(true).value().state.is_complete());
 }
 
-TEST(ReadQuorumTest, CommitsOnReplicasThatDropTheSavedModificationTime) {
-  const storage::Attempt attempt{{1}};
-  const UploadState saved{
-      .latest_attempt = attempt, .modification_time_ns = 1, .completions = {{attempt}}};
-  const UploadState reopened = merge_states(saved, {.latest_attempt = {{2}}});
-  CopyStatus copy{.state = reopened};
-  copy.state.saved_modification_time_ns.reset();
-  ReadQuorum quorum(3, 3);
-  for (const std::size_t index : {0, 1}) quorum.add_reply(index, {true, true}, copy);
-  EXPECT_TRUE(quorum.is_committed(saved));
-  EXPECT_TRUE(quorum.is_committed(reopened));
-}
-
 TEST(ReadQuorumTest, OnlyEverySourceProvesThatASizeWasNeverCommitted) {
   ReadQuorum quorum(3, 4);
   for (std::size_t rank = 0; rank < 3; ++rank) {

@@ -1,6 +1,5 @@
 #include "server/cluster/replica/handoff_check.h"
 
-#include "server/cluster/quorum/read_operation.h"
 #include "server/cluster/quorum/sync_operation.h"
 
 namespace haul::cluster {
@@ -37,7 +36,7 @@ void skip_unreplicated_bytes(Context& context, const VersionKey& key, const Copy
   if (holders.empty()) return handle_exemption();
   // The operator may discard a drained disk. The truck may have deleted a complete file, and two
   // copies were probably committed and share a temporary fault.
-  if (own_copy.state.is_complete() || holders.size() > 1 || find_outdated_peer(context)) return;
+  if (own_copy.state.is_complete() || holders.size() > 1) return;
   commit_former_holders(context, key, own_copy, std::move(holders), handle_exemption);
 }
 
@@ -50,27 +49,11 @@ void skip_replicated_bytes(Context& context, const VersionKey& key, const CopySt
     holders.push_back({server, size});
   }
   if (holders.empty()) return handle_exemption();
-  if (find_outdated_peer(context)) return;
   std::ranges::sort(holders, {}, &storage::FormerHolder::server_id);
   commit_former_holders(context, key, own_copy, std::move(holders), handle_exemption);
 }
 
 }  // namespace
-
-std::optional<ServerId> find_outdated_peer(const Context& context) {
-  for (const ServerId peer : context.links.list_peers()) {
-    const PeerLink& link = *context.links.find_link(peer);
-    // A removed server answers queries, and pings the members, until it stops. A drained one may
-    // be started again.
-    if (context.placement->find_server(peer) == nullptr &&
-        context.now - link.get_condition_time() >= kDepartedSilence) {
-      continue;
-    }
-    // That release sends no wall clock.
-    if (link.get_incarnation() != 0 && link.get_condition().unix_seconds == 0) return peer;
-  }
-  return std::nullopt;
-}
 
 // The server that is being replaced may have spread the size of bytes that it alone had. Nor does
 // a handoff wait for bytes that are damaged on two replicas that remain.

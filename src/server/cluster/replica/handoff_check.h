@@ -13,9 +13,6 @@ enum class SourceFault : std::uint8_t {
   kUnreadable,  // Damage or persistent read errors on each source that has the bytes.
 };
 
-// A peer of release 0.2.0, whose queries ignore former holders.
-std::optional<ServerId> find_outdated_peer(const Context& context);
-
 // Calls `handle_exemption` only if no query will return less after the handoff than before it.
 // That holds under the present map alone. See models/only_copy.m.
 void try_exempt_from_handoff(Context& context, const LocalCopies& copies, const VersionKey& key,

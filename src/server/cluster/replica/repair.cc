@@ -103,16 +103,7 @@ std::string RepairQueue::describe_failure() const {
   std::string first_failure;
   for (const auto& [key, repair] : repairs_) {
     if (repair.failure.empty()) continue;
-    if (blocks_handoff(key, repair)) {
-      std::string failure = "the handoff waits: " + repair.failure;
-      if (const std::optional<ServerId> peer = find_outdated_peer(context_)) {
-        failure += fmt::format(
-            "; it skips no unreadable bytes until {}, of release 0.2.0, is upgraded, "
-            "or removed and stopped if it is already drained",
-            context_.get_server_name(*peer));
-      }
-      return failure;
-    }
+    if (blocks_handoff(key, repair)) return "the handoff waits: " + repair.failure;
     if (first_failure.empty()) first_failure = repair.failure;
   }
   return first_failure;

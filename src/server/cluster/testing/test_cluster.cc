@@ -115,7 +115,6 @@ void TestCluster::send_frame(std::size_t from, ServerId recipient, PeerFrame fra
   }
   const auto is_withheld = [&](const PeerMessage& message) { return !filter_(from, to, message); };
   if (filter_ && std::erase_if(frame.messages, is_withheld) > 0) filtered_links_.emplace(from, to);
-  if (servers_[from].omits_clock) frame.condition.unix_seconds = 0;
   const SharedBytes encoded = SharedBytes::take(encode_peer_frame(frame));
   ++frame_count_;
   frame_byte_count_ += encoded.size();

@@ -69,10 +69,6 @@ class TestCluster {
   void set_loss_probability(double probability) { loss_probability_ = probability; }
   // Added to the latency of the frames that the server sends.
   void set_send_delay(std::size_t index, Duration delay) { servers_[index].send_delay = delay; }
-  // Without a wall clock in its frames, peers treat the server as one of release 0.2.0.
-  void set_clock_omission(std::size_t index, bool omits_clock) {
-    servers_[index].omits_clock = omits_clock;
-  }
 
   [[nodiscard]] const ClusterMap& get_map() const { return map_; }
   [[nodiscard]] ServerEntry make_entry(std::size_t index) const;
@@ -153,7 +149,6 @@ class TestCluster {
     std::unique_ptr<Node> node;
     std::unique_ptr<TestArchive> archive;
     Duration send_delay{};
-    bool omits_clock = false;
     TimePoint deadline = kNever;
   };
 

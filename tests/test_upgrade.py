@@ -1,0 +1,153 @@
+"""The upgrade from the previous release, whose programs run in these tests."""
+
+import contextlib
+import shutil
+import signal
+import time
+
+import pytest
+
+from harness import open_route, wait_until
+from harness.agents import Agent
+from harness.export_checks import check_downloads, write_files
+from harness.fault_cluster import FaultCluster
+from harness.ingest_tier import IngestTier, list_uploads
+from harness.releases import get_previous_binary
+from harness.uploads import Route
+from test_cluster_faults import run_checked_load
+
+needs_etcd = pytest.mark.skipif(not shutil.which("etcd"), reason="etcd-server is not installed")
+UPGRADE_STEP = "stop all servers, install the same release on each, and start all"
+
+
+def restart_members(members):
+    """Stops all of them before it starts any."""
+    with contextlib.ExitStack() as stack:
+        for member in members:
+            stack.enter_context(member.end_process(signal.SIGTERM))
+
+
+@needs_etcd
+@pytest.mark.parametrize("has_old_clients", [True, False])
+def test_uploads_continue_and_every_answer_is_right(testbed, has_old_clients):
+    new_binary, old_binary = testbed.binary, get_previous_binary()
+    testbed.binary = old_binary
+    cluster = FaultCluster(testbed, 4)
+    testbed.binary = old_binary if has_old_clients else new_binary
+    with run_checked_load(cluster) as load:
+        testbed.binary = new_binary
+        restart_members(cluster.members)
+        cluster.wait_until_healthy()
+        load.wait_for_every_truck()
+
+
+@needs_etcd
+def test_a_mixed_cluster_names_the_upgrade_step_and_replaces_no_server(testbed):
+    replacement_timeout_s = 10
+    new_binary, testbed.binary = testbed.binary, get_previous_binary()
+    cluster = FaultCluster(testbed, 4, replacement_timeout_s=replacement_timeout_s)
+    testbed.binary = new_binary
+    first_member, *middle_members, last_member = cluster.members
+
+    def read_status_text(member):
+        return testbed.run_haul("status", "--admin", member.admin,
+                                "--credentials", testbed.get_credentials("operator")).stdout
+
+    # The previous release has the majority, and then this one.
+    for members in ([first_member], middle_members):
+        restart_members(members)
+        first_member.process.wait_for_log(UPGRADE_STEP)
+        wait_until(lambda: f"server {last_member.name} is refused" in read_status_text(members[0]),
+                   "the refusal in the status")
+        assert UPGRADE_STEP in read_status_text(members[0])
+        time.sleep(2.5 * replacement_timeout_s)  # A lease's expiry, and the supervisor's timeout.
+        for member in cluster.members:
+            assert "replacing server" not in member.process.read_stderr()
+            cluster.wait_for_state(member, "active")
+    restart_members([last_member])
+    cluster.wait_until_healthy()
+    wait_until(lambda: "is refused" not in read_status_text(first_member), "the warning's end")
+
+
+@pytest.mark.parametrize("server_count", [1, 3])
+def test_the_previous_release_refuses_an_upgraded_directory_and_changes_nothing(testbed,
+                                                                                server_count):
+    new_binary, testbed.binary = testbed.binary, get_previous_binary()
+    tier = IngestTier(testbed, "", server_count)
+    files = write_files(testbed, {"clip": 1000})
+    tier.send_files(files)
+    tier.kill()
+    testbed.binary = new_binary
+    tier.start()
+    tier.kill()
+
+    def read_directory(server):
+        return {path: path.read_bytes() for path in server.data_directory.rglob("*")
+                if path.is_file()}
+
+    testbed.binary = get_previous_binary()
+    for server in tier.servers:
+        contents = read_directory(server)
+        result = testbed.run_haul("serve", *server.arguments)
+        assert result.returncode not in (0, 75)
+        assert "has format version 3, but this release reads versions up to 2" in result.stderr
+        assert read_directory(server) == contents
+    testbed.binary = new_binary
+    tier.start()
+    check_downloads(tier.servers[0], files)
+
+
+@pytest.mark.parametrize("server_count", [1, 3])
+def test_an_agent_of_the_previous_release_uploads_through_and_after_the_upgrade(testbed,
+                                                                                server_count):
+    new_binary, testbed.binary = testbed.binary, get_previous_binary()
+    tier = IngestTier(testbed, "", server_count, is_slow=True)
+    server = tier.servers[0]
+    agent = Agent(Route(testbed, server, ["--network", "udp", "--server", ",".join(tier.addresses),
+                                          *tier.interface_arguments]),
+                  'rule = [{pattern = "*.log", follow = true},'
+                  ' {pattern = "*.raw", on_request = true}]')
+    agent.add_file("clip", 20_000_000)
+    agent.add_file("held.raw", 1000)
+    log_path = agent.spool / "engine.log"
+    with log_path.open("w") as log:
+        print("before", file=log, flush=True)
+        agent.start()
+        wait_until(lambda: {row["name"] for row in list_uploads(server) if row["committed_offset"]}
+                   == {"clip", "engine.log"}, "a prefix of both files")
+        upload_ids = {row["name"]: row["upload_id"] for row in list_uploads(server)}
+        assert [server.process.stop() for server in tier.servers] == [0] * server_count
+        assert "clip" in agent.list_files()
+        print("during", file=log, flush=True)
+        agent.add_file("during", 1000)
+        testbed.binary = new_binary
+        tier.start()
+        print("after", file=log, flush=True)
+    log_path.rename(agent.spool / "engine.log.1")
+    agent.add_file("after", 1000)
+    wait_until(lambda: "held.raw" in server.run_admin("list", "--truck", "truck-1",
+                                                      "--on-truck").stdout, "the listing")
+    assert server.run_admin("request", "--truck", "truck-1", "--wait", "held.raw").returncode == 0
+    agent.wait_until_empty()
+    assert agent.fetch_stored_hashes() == agent.hashes
+    assert agent.fetch_text("engine.log") == "before\nduring\nafter\n"
+    assert sorted(row["upload_id"] for row in list_uploads(server)
+                  if row["name"] in upload_ids) == sorted(upload_ids.values())
+    wait_until(lambda: "0.2.1" in server.run_admin("fleet status").stdout, "the agent's report")
+
+
+def test_an_upgraded_agent_resumes_its_upload(testbed):
+    route = open_route(testbed, "udp", {"paths": [{"name": "modem", "rate_mbit": 8}]})
+    agent = Agent(route)
+    agent.add_file("clip", 8_000_000)
+    new_binary, testbed.binary = testbed.binary, get_previous_binary()
+    agent.start()
+    agent.wait_for_commit()
+    agent.process.kill()
+    testbed.binary = new_binary
+    [prefix] = agent.list_versions()
+    assert not prefix["complete"]
+    agent.start()
+    agent.wait_until_empty()
+    assert [version["upload_id"] for version in agent.list_versions()] == [prefix["upload_id"]]
+    assert agent.fetch_stored_hashes() == agent.hashes
