@@ -385,6 +385,7 @@ components:
         ready: {type: boolean}
         unready_cause: {type: [string, "null"]}
         warnings: {type: array, items: {type: string}}
+        unsigned_revocations: {type: array, items: {type: string}, description: Revoked serial numbers that no signed list covers.}
         servers: {type: array, items: {$ref: "#/components/schemas/Server"}}
         metrics:
           type: object
@@ -457,6 +458,7 @@ components:
           required: [serial, expiry_time]
           properties:
             serial: {type: string}
+            key_hash: {type: string, description: "Revoking it covers every certificate of the key. Absent if an earlier release recorded the handshake."}
             expiry_time: {type: string, format: date-time}
         revoked: {type: boolean, description: "That certificate is revoked, or the truck suspended."}
         documents:

@@ -1,5 +1,9 @@
 // haul credentials init|issue|sign|renew|list|revoke|retire
+#include <absl/strings/ascii.h>
+
+#include <algorithm>
 #include <memory>
+#include <nlohmann/json.hpp>
 
 #include "admin/client/fleet_status.h"
 #include "cli/admin_options.h"
@@ -81,31 +85,53 @@ Expected<> run_retire(const Arguments& arguments) {
   return {};
 }
 
-// Returns an empty string if no server remembers the truck.
-Expected<std::string> fetch_presented_serial(admin::Client& client, const Arguments& arguments) {
+// The CA directory may lack the certificate, so only the server's list rules out a mistyped number.
+Expected<tls::PresentedCertificate> fetch_unsigned_revocation(admin::Client& client,
+                                                              const Arguments& arguments) {
+  const std::string serial = absl::AsciiStrToUpper(arguments.serial);
+  HAUL_TRY(admin::Client::read_json(
+      client.send_request("GET", admin::kStatusPath, {}),
+      [&](const admin::Json& status) -> Expected<> {
+        const std::vector<std::string> serials = status.at("unsigned_revocations");
+        if (std::ranges::count(serials, serial) > 0) return {};
+        return make_error(ErrorCause::kInvalidArgument,
+                          "with --admin, --serial must be one that `haul status` names as covered "
+                          "by no signed list, and {:?} is not",
+                          arguments.serial);
+      }));
+  return tls::PresentedCertificate{serial};
+}
+
+// The result is empty if no server remembers the truck.
+Expected<tls::PresentedCertificate> fetch_presented_certificate(admin::Client& client,
+                                                                const Arguments& arguments) {
+  if (arguments.name.empty()) return fetch_unsigned_revocation(client, arguments);
   if (!arguments.serial.empty()) {
-    return make_error(ErrorCause::kInvalidArgument, "--admin needs --name without --serial");
+    return make_error(ErrorCause::kInvalidArgument, "--admin needs either --name or --serial");
   }
   HAUL_TRY(tls::validate_name(arguments.name));
-  auto serials = admin::fetch_presented_serials(client, arguments.name);
-  HAUL_TRY(serials);
-  return (*serials)[arguments.name];
+  auto certificates = admin::fetch_presented_certificates(client, arguments.name);
+  HAUL_TRY(certificates);
+  return (*certificates)[arguments.name];
 }
 
 Expected<> run_revoke(admin::Client* client, const Arguments& arguments) {
   if (arguments.name.empty() && arguments.serial.empty()) {
     return make_error(ErrorCause::kInvalidArgument, "credentials revoke needs --name or --serial");
   }
-  const Expected<std::string> presented_serial =
-      client == nullptr ? std::string() : fetch_presented_serial(*client, arguments);
-  HAUL_TRY(presented_serial);
-  const auto revoked = tls::revoke_certificates(arguments.directory, arguments.name,
-                                                arguments.serial, *presented_serial);
+  const Expected<tls::PresentedCertificate> presented =
+      client == nullptr ? tls::PresentedCertificate()
+                        : fetch_presented_certificate(*client, arguments);
+  HAUL_TRY(presented);
+  const auto revoked =
+      tls::revoke_certificates(arguments.directory, arguments.name, arguments.serial, *presented);
   HAUL_TRY(revoked);
   for (const auto& identity : *revoked) fmt::print("revoked {}\n", describe_certificate(identity));
-  if (!presented_serial->empty()) {
+  if (client != nullptr && arguments.name.empty()) {
+    fmt::print("revoked serial {}\n", presented->serial);
+  } else if (!presented->serial.empty()) {
     fmt::print("revoked the certificate that truck '{}' last presented (serial {})\n",
-               arguments.name, *presented_serial);
+               arguments.name, presented->serial);
   } else if (client != nullptr) {
     fmt::print("no server remembers a certificate of a truck '{}'\n", arguments.name);
   }

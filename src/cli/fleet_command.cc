@@ -125,10 +125,13 @@ Expected<std::size_t> deliver_certificates(Client& client,
 
 Expected<> run_renew(Client& client, const Arguments& arguments) {
   if (arguments.truck) HAUL_TRY(tls::validate_name(*arguments.truck));
-  auto presented_serials = admin::fetch_presented_serials(client, arguments.truck);
-  HAUL_TRY(presented_serials);
-  const tls::FleetRenewal renewal{arguments.truck.value_or(""), std::move(*presented_serials),
-                                  arguments.expiry_day_count, arguments.day_count};
+  const auto certificates = admin::fetch_presented_certificates(client, arguments.truck);
+  HAUL_TRY(certificates);
+  tls::FleetRenewal renewal{
+      arguments.truck.value_or(""), {}, arguments.expiry_day_count, arguments.day_count};
+  for (const auto& [truck, certificate] : *certificates) {
+    renewal.presented_serials[truck] = certificate.serial;
+  }
   auto result = tls::renew_truck_certificates(arguments.authority_directory, renewal);
   HAUL_TRY(result);
   const auto delivered_count =

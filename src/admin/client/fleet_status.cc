@@ -91,9 +91,9 @@ Expected<> write_fleet_status(Client& client, const std::optional<std::string>& 
                     "too few servers answer, so trucks may be missing or outdated");
 }
 
-Expected<std::map<std::string, std::string>> fetch_presented_serials(
+Expected<std::map<std::string, tls::PresentedCertificate>> fetch_presented_certificates(
     Client& client, const std::optional<std::string>& truck) {
-  std::map<std::string, std::string> serials;
+  std::map<std::string, tls::PresentedCertificate> certificates;
   HAUL_TRY(visit_trucks(client, {.truck = truck}, [&](const Json& page) -> Expected<> {
     if (!is_page_complete(page)) {
       return make_error(ErrorCause::kUnavailable,
@@ -101,11 +101,13 @@ Expected<std::map<std::string, std::string>> fetch_presented_serials(
     }
     for (const Json& entry : page.at("trucks")) {
       const Json& certificate = entry.at("certificate");
-      if (!certificate.is_null()) serials[entry.at("name")] = certificate.at("serial");
+      if (certificate.is_null()) continue;
+      certificates[entry.at("name")] = {certificate.at("serial"),
+                                        certificate.value("key_hash", "")};
     }
     return {};
   }));
-  return serials;
+  return certificates;
 }
 
 }  // namespace haul::admin

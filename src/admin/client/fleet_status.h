@@ -4,6 +4,7 @@
 #include <map>
 
 #include "admin/client/report.h"
+#include "transport/tls/identity.h"
 
 namespace haul::admin {
 
@@ -12,8 +13,8 @@ namespace haul::admin {
 Expected<> write_fleet_status(Client& client, const std::optional<std::string>& truck, bool is_json,
                               const OutputWriter& write);
 
-// The serial number of the last certificate that each truck, or only `truck`, has presented.
-Expected<std::map<std::string, std::string>> fetch_presented_serials(
+// The last certificate that each truck, or only `truck`, has presented.
+Expected<std::map<std::string, tls::PresentedCertificate>> fetch_presented_certificates(
     Client& client, const std::optional<std::string>& truck);
 
 }  // namespace haul::admin

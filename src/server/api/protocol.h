@@ -57,7 +57,8 @@ struct ServerStatus {
   std::string unready_cause;          // Empty if the server is ready.
   std::vector<std::string> warnings;  // Failures that do not prevent uploads.
   std::vector<Metric> metrics;
-  std::vector<MemberStatus> members;  // The cluster map; empty on a single server.
+  std::vector<MemberStatus> members;              // The cluster map; empty on a single server.
+  std::vector<std::string> unsigned_revocations;  // Serial numbers that no signed list covers.
 };
 
 // The clock that dates versions.
@@ -85,8 +86,9 @@ struct TruckStatus {
   std::int64_t handshake_time_ms = 0;
   std::string certificate_serial;  // Of that handshake.
   tls::UnixTime certificate_expiry_time = 0;
+  std::string certificate_key_hash;
   HAUL_FIELDS(name, last_contact_time, report_time_ms, connection_count, report, handshake_time_ms,
-              certificate_serial, certificate_expiry_time)
+              certificate_serial, certificate_expiry_time, certificate_key_hash)
 
   // The server that answers the operator adds these.
   bool is_revoked = false;

@@ -123,6 +123,15 @@ void add_dated_text(JsonWriter& json, std::string_view key, std::string_view tex
   });
 }
 
+void add_certificate(JsonWriter& json, const TruckStatus& truck) {
+  if (truck.certificate_serial.empty()) return json.add_text_or_null("certificate", "");
+  json.add_object("certificate", [&] {
+    json.add_text("serial", truck.certificate_serial);
+    json.add_unix_time("expiry_time", truck.certificate_expiry_time);
+    if (!truck.certificate_key_hash.empty()) json.add_text("key_hash", truck.certificate_key_hash);
+  });
+}
+
 void add_link(JsonWriter& json, const upload::LinkReport& link) {
   json.add_text("name", link.name);
   json.add_text("state", link.state);
@@ -151,8 +160,7 @@ void add_truck(JsonWriter& json, const TruckStatus& truck) {
                  report.oldest_file_unix_seconds);
   add_dated_text(json, "last_error", "message", report.last_error, "time",
                  report.last_error_unix_seconds);
-  add_dated_text(json, "certificate", "serial", truck.certificate_serial, "expiry_time",
-                 truck.certificate_expiry_time);
+  add_certificate(json, truck);
   json.add_flag("revoked", truck.is_revoked);
   json.add_object("documents", [&] {
     add_document(json, "fleet_configuration", truck, upload::DocumentKind::kFleetConfiguration);
@@ -176,6 +184,7 @@ server::HttpResponse make_json_response(const ServerStatus& status) {
   json.add_flag("ready", status.unready_cause.empty());
   json.add_text_or_null("unready_cause", status.unready_cause);
   json.add_texts("warnings", status.warnings);
+  json.add_texts("unsigned_revocations", status.unsigned_revocations);
   json.add_objects("servers", status.members, add_member);
   json.add_object("metrics", [&] {
     for (const Metric& metric : status.metrics) add_metric(json, metric);

@@ -19,17 +19,18 @@ constexpr Duration kConfirmationTimeout = 5s;
 }  // namespace
 
 AccessControl::AccessControl(std::string server_name, DocumentStore& store,
-                             DocumentReplicator& replicator, std::function<void()> handle_change)
+                             DocumentReplicator& replicator, RandomSource& random,
+                             std::function<void()> handle_change)
     : server_name_(std::move(server_name)),
       store_(store),
       replicator_(replicator),
+      revocations_(server_name_, store, replicator, random),
       handle_change_(std::move(handle_change)) {}
 
-void AccessControl::set_local_lists(const std::set<std::string>& revoked_serials,
+void AccessControl::set_local_lists(RevocationReplicator::ListParser parse_lists,
+                                    const std::string& pem,
                                     std::set<std::string> suspended_trucks) {
-  const Expected<> result = store_.merge_documents(make_revocation_documents(revoked_serials));
-  if (!result) spdlog::error("cannot replicate crl.pem: {}", result.error().message);
-  replicator_.announce_changes();
+  revocations_.set_local_lists(std::move(parse_lists), pem);
   local_suspended_trucks_ = std::move(suspended_trucks);
   publish_suspensions();
   if (std::exchange(state_, compute_state()) != state_) ++change_count_;
@@ -37,6 +38,7 @@ void AccessControl::set_local_lists(const std::set<std::string>& revoked_serials
 
 void AccessControl::set_peers(std::vector<std::string> peers) {
   is_stale_ |= peers != peers_;
+  revocations_.set_peers(peers);
   peers_ = std::move(peers);
   next_majority_update_time_ = {};
 }
@@ -58,8 +60,7 @@ void AccessControl::publish_suspensions() {
 }
 
 AccessState AccessControl::compute_state() const {
-  AccessState state{list_revoked_serials(store_.get_table()), local_suspended_trucks_,
-                    replicator_.is_caught_up()};
+  AccessState state{revocations_.get_serials(), local_suspended_trucks_, is_caught_up()};
   if (peers_) {
     state.suspended_trucks.merge(list_suspended_trucks(store_.get_table(), *peers_));
   }
@@ -78,12 +79,12 @@ void AccessControl::wait_for_revocations(TimePoint now, std::vector<std::string>
   waiters_.push_back({now, std::move(servers), std::move(callback)});
 }
 
-void AccessControl::authorize_holder(TimePoint now, const std::string& serial,
+void AccessControl::authorize_holder(TimePoint now, const tls::Identity& holder,
                                      ResultCallback callback) {
-  auto check_serial = [this, serial, callback = std::move(callback)](const Expected<>& result) {
-    if (!tls::is_serial_revoked(state_.revoked_serials, serial)) return callback(result);
+  auto check_serial = [this, holder, callback = std::move(callback)](const Expected<>& result) {
+    if (!tls::is_revoked(state_.revoked_serials, holder)) return callback(result);
     callback(make_error(ErrorCause::kPermissionDenied, "the certificate is revoked (serial={})",
-                        serial));
+                        holder.serial));
   };
   std::vector<std::string> servers = peers_.value_or(std::vector<std::string>{});
   if (confirm_revocations(now, servers)) return check_serial({});
@@ -95,10 +96,11 @@ void AccessControl::start_comparisons(TimePoint now, const std::vector<std::stri
     Comparison& comparison = comparisons_[server];
     if (comparison.is_running || now < comparison.next_time) continue;
     comparison.is_running = true;
-    replicator_.compare_access(server, [this, now, &comparison](bool is_equal) {
+    revocations_.compare_access(server, [this, now, &comparison](bool is_success) {
       comparison.is_running = false;
-      comparison.next_time = now + (is_equal ? kMaxConfirmationAge / 2 : kComparisonRetryInterval);
-      if (!is_equal) return;
+      comparison.next_time =
+          now + (is_success ? kMaxConfirmationAge / 2 : kComparisonRetryInterval);
+      if (!is_success) return;
       comparison.confirmed_time = now;
       next_release_time_ = {};
     });
@@ -128,6 +130,7 @@ bool AccessControl::is_confirmed(TimePoint time, const std::vector<std::string>&
 }
 
 void AccessControl::process(TimePoint now) {
+  revocations_.process(now);
   if (now >= get_update_time()) update_state(now);
   if (!waiters_.empty() && now >= next_release_time_) release_waiters(now);
 }
@@ -163,12 +166,13 @@ void AccessControl::release_waiters(TimePoint now) {
 }
 
 TimePoint AccessControl::get_update_time() const {
-  if (state_.is_current != replicator_.is_caught_up()) return {};
+  if (state_.is_current != is_caught_up()) return {};
   return is_stale_ ? next_update_time_ : kNever;
 }
 
 TimePoint AccessControl::get_next_deadline() const {
-  return std::min(get_update_time(), waiters_.empty() ? kNever : next_release_time_);
+  return std::min({get_update_time(), revocations_.get_next_deadline(),
+                   waiters_.empty() ? kNever : next_release_time_});
 }
 
 }  // namespace haul::fleet

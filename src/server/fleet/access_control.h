@@ -4,7 +4,7 @@
 #include <list>
 #include <set>
 
-#include "server/fleet/document_replicator.h"
+#include "server/fleet/revocation_replicator.h"
 
 namespace haul::fleet {
 
@@ -17,20 +17,21 @@ struct AccessState {
   bool operator==(const AccessState&) const = default;
 };
 
-// `store` and `replicator` must outlive it.
+// `store`, `replicator` and `random` must outlive it.
 class AccessControl final : public Task {
  public:
   // `handle_change` runs inside process() after get_state() has changed.
   AccessControl(std::string server_name, DocumentStore& store, DocumentReplicator& replicator,
-                std::function<void()> handle_change);
+                RandomSource& random, std::function<void()> handle_change);
 
-  // From this server's crl.pem and `revoked_trucks`. get_state() reflects them at once.
-  void set_local_lists(const std::set<std::string>& revoked_serials,
+  // From this server's ca.pem, crl.pem and `revoked_trucks`. get_state() reflects them at once.
+  void set_local_lists(RevocationReplicator::ListParser parse_lists, const std::string& pem,
                        std::set<std::string> suspended_trucks);
   // Only these servers' suspensions apply, so those of a server that has left the map end.
   void set_peers(std::vector<std::string> peers);
   void handle_document_change(const Document& document);
   [[nodiscard]] const AccessState& get_state() const { return state_; }
+  [[nodiscard]] RevocationReplicator& get_revocations() { return revocations_; }
   [[nodiscard]] std::uint64_t get_change_count() const { return change_count_; }
 
   // True if get_state() is current, and has all that one of `servers`, if there is any, and a
@@ -40,9 +41,9 @@ class AccessControl final : public Task {
   // Calls `callback` inside process() once the same holds for `now`, or fails with kUnavailable.
   void wait_for_revocations(TimePoint now, std::vector<std::string> servers,
                             ResultCallback callback);
-  // Succeeds if the certificate with `serial` is not revoked, by confirm_revocations() with any
+  // Succeeds if the certificate of `holder` is not revoked, by confirm_revocations() with any
   // peer. `callback` may run inside this call.
-  void authorize_holder(TimePoint now, const std::string& serial, ResultCallback callback);
+  void authorize_holder(TimePoint now, const tls::Identity& holder, ResultCallback callback);
 
   void process(TimePoint now) override;
   [[nodiscard]] TimePoint get_next_deadline() const override;
@@ -66,11 +67,15 @@ class AccessControl final : public Task {
   void release_waiters(TimePoint now);
   [[nodiscard]] TimePoint get_update_time() const;
   void publish_suspensions();
+  [[nodiscard]] bool is_caught_up() const {
+    return replicator_.is_caught_up() && revocations_.is_caught_up();
+  }
   [[nodiscard]] AccessState compute_state() const;
 
   std::string server_name_;
   DocumentStore& store_;
   DocumentReplicator& replicator_;
+  RevocationReplicator revocations_;
   std::function<void()> handle_change_;
   std::optional<std::vector<std::string>> peers_;
   std::set<std::string> local_suspended_trucks_;

@@ -16,8 +16,7 @@ struct CompareRequest {
 };
 
 // The reply has the `documents` of these buckets that are absent from `known` or supersede it.
-// Without `buckets`, it has `access_digest`, and also `bucket_digests` if `key_prefix` is set.
-// Release 0.2.0 omits both.
+// Without `buckets`, it has `bucket_digests`.
 struct FetchRequest {
   struct KnownDocument {
     std::string key;
@@ -37,15 +36,26 @@ struct StoreRequest {
   HAUL_FIELDS(documents)
 };
 
+// The reply has `access_digest` and `revocation_digest`.
+struct RevocationRequest {
+  std::string sender;  // If set, its revocations have changed.
+  // If set, the reply has the `revocation_page` that starts here.
+  std::optional<std::uint64_t> offset;
+  HAUL_FIELDS(sender, offset)
+};
+
 using DocumentRequest =
-    std::variant<CompareRequest, FetchRequest, StoreRequest, UnknownAlternative>;
+    std::variant<CompareRequest, FetchRequest, StoreRequest, RevocationRequest, UnknownAlternative>;
 
 struct DocumentReply {
   std::vector<std::uint64_t> bucket_digests;
   std::vector<Document> documents;
   std::optional<BucketIndex> truncated_bucket;  // It and higher buckets have more documents.
-  std::optional<std::uint64_t> access_digest;
-  HAUL_FIELDS(bucket_digests, documents, truncated_bucket, access_digest)
+  std::uint64_t access_digest = 0;
+  std::uint64_t revocation_digest = 0;
+  Buffer revocation_page;
+  HAUL_FIELDS(bucket_digests, documents, truncated_bucket, access_digest, revocation_digest,
+              revocation_page)
 };
 
 }  // namespace haul::fleet

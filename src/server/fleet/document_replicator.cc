@@ -155,17 +155,6 @@ void DocumentReplicator::read_peer(const std::string& server, const std::string&
                 });
 }
 
-void DocumentReplicator::compare_access(const std::string& server,
-                                        std::function<void(bool is_equal)> callback) {
-  send_request_(server, FetchRequest{},
-                [this, server, callback = std::move(callback)](std::optional<DocumentReply> reply) {
-                  const std::uint64_t digest = store_.get_table().get_access_digest();
-                  const bool is_equal = reply && reply->access_digest.value_or(digest) == digest;
-                  if (reply && !is_equal) compare_tables(server, /*is_mutual=*/true);
-                  callback(is_equal);
-                });
-}
-
 std::uint64_t DocumentReplicator::select_unique_version(std::uint64_t min_version) const {
   if (!peers_) return min_version;
   const std::uint64_t server_count = 1 + peers_->size();
@@ -191,6 +180,7 @@ void DocumentReplicator::handle_request(DocumentRequest request,
   } else if (const auto* fetch = std::get_if<FetchRequest>(&request)) {
     if (fetch->key_prefix.empty() || is_current_) respond(select_missing_documents(*fetch));
   } else if (auto* write = std::get_if<StoreRequest>(&request)) {
+    std::erase_if(write->documents, is_local_document);
     if (!store_.merge_documents(std::move(write->documents))) return;
     store_.wait_until_saved([respond = std::move(respond)](const Expected<>& result) {
       if (result) respond({});
@@ -202,10 +192,7 @@ DocumentReply DocumentReplicator::select_missing_documents(const FetchRequest& r
   std::map<std::string_view, Revision> known_revisions;
   for (const auto& [key, revision] : request.known) known_revisions.emplace(key, revision);
   DocumentReply reply;
-  if (request.buckets.empty()) {
-    reply.access_digest = store_.get_table().get_access_digest();
-    if (!request.key_prefix.empty()) reply.bucket_digests = list_bucket_digests();
-  }
+  if (request.buckets.empty()) reply.bucket_digests = list_bucket_digests();
   std::size_t reply_size = 0;
   for (const BucketIndex index : std::set(request.buckets.begin(), request.buckets.end())) {
     for (const auto& entry : store_.get_table().list_entries(index, request.key_prefix)) {
@@ -286,9 +273,10 @@ void DocumentReplicator::continue_fetch(const FetchPtr& fetch) {
                 });
 }
 
-// A full table takes no more orders, but a later bucket may hold a revocation.
+// A full table takes no more orders, but a later bucket may hold a suspension.
 void DocumentReplicator::merge_fetched_documents(Fetch& fetch, std::vector<Document> documents) {
   constexpr std::uint64_t kMaxHash = std::numeric_limits<std::uint64_t>::max();
+  std::erase_if(documents, is_local_document);
   for (Document& document : documents) {
     FetchRequest::KnownDocument known{document.key, {document.version, kMaxHash}};
     const bool is_access_document = affects_access(document);

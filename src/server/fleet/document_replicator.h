@@ -48,9 +48,12 @@ class DocumentReplicator final : public Task {
   // Makes every peer fetch the documents that were merged directly into the store.
   void announce_changes();
 
-  // Later passes true if `server` has answered, and has the same revocations and suspensions. If
-  // they differ, both servers fetch.
-  void compare_access(const std::string& server, std::function<void(bool is_equal)> callback);
+  // Fetches what `server` has. With `is_mutual`, that server fetches too.
+  void compare_tables(const std::string& server, bool is_mutual);
+  void send_request(const std::string& server, const DocumentRequest& request,
+                    ReplyCallback callback) const {
+    send_request_(server, request, std::move(callback));
+  }
   // The lowest version from `min_version` on that no other server of the map selects.
   [[nodiscard]] std::uint64_t select_unique_version(std::uint64_t min_version) const;
 
@@ -60,7 +63,7 @@ class DocumentReplicator final : public Task {
   // How many voting peers, together with this server, include a member of every majority.
   [[nodiscard]] std::size_t count_required_witnesses() const;
 
-  // True once this server has the revocations of a majority, of which it may be a part.
+  // True once this server has the suspensions of a majority, of which it may be a part.
   [[nodiscard]] bool is_caught_up() const { return is_caught_up_; }
   // True once it has fetched from a member of every majority, so that it has each write that it
   // confirmed before, even if its disk is old or empty. Only then does it count for a read.
@@ -92,7 +95,6 @@ class DocumentReplicator final : public Task {
   [[nodiscard]] std::vector<std::uint64_t> list_bucket_digests() const;
   void read_peer(const std::string& server, const std::string& key_prefix,
                  std::function<void(bool is_success)> callback);
-  void compare_tables(const std::string& server, bool is_mutual);
   void handle_bucket_digests(const std::string& server, const std::vector<std::uint64_t>& digests);
   void continue_fetch(const FetchPtr& fetch);
   void merge_fetched_documents(Fetch& fetch, std::vector<Document> documents);

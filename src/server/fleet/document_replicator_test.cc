@@ -45,11 +45,13 @@ TEST_F(DocumentReplicatorTest, ALaterWriteSupersedesOneFromAClockThatWasAhead) {
 TEST_F(DocumentReplicatorTest, ARevocationReachesLaterServersAndNoListUndoesIt) {
   start_servers(3);
   hosts_["2"].process.reset();
-  get_process("0").access->set_local_lists({"0A", "0B"}, {});
+  install_list("0", {"0A", "0B"});
   advance_time(500ms);
   EXPECT_THAT(get_access("1").revoked_serials, ElementsAre("0A", "0B"));
-  start_server("0").access->set_local_lists({}, {});
-  start_server("2").access->set_local_lists({"0A"}, {});
+  start_server("0");
+  set_local_lists("0", "", {});
+  start_server("2");
+  install_list("2", {"0A"});
   start_server("new");
   advance_time(5s);
   for (const auto& [name, host] : hosts_) {
@@ -59,7 +61,7 @@ TEST_F(DocumentReplicatorTest, ARevocationReachesLaterServersAndNoListUndoesIt) 
 
 TEST_F(DocumentReplicatorTest, AServerIsCurrentOnlyWithAPeersRevocations) {
   start_servers(3);
-  get_process("0").access->set_local_lists({"0A"}, {});
+  install_list("0", {"0A"});
   hosts_["new"] = {.is_disk_failing = true, .is_isolated = true};
   start_server("new");
   advance_time(10s);
@@ -75,7 +77,7 @@ TEST_F(DocumentReplicatorTest, TwoServersThatMissedARevocationDoNotConfirmEachOt
   start_servers(5);
   hosts_["3"].process.reset();
   hosts_["4"].process.reset();
-  get_process("0").access->set_local_lists({"0A"}, {});
+  install_list("0", {"0A"});
   advance_time(1s);
   for (const char* name : {"0", "1", "2"}) hosts_[name].is_isolated = true;
   start_server("3");
@@ -97,7 +99,7 @@ TEST_F(DocumentReplicatorTest, AFullTableStillReceivesEveryRevocation) {
     ASSERT_TRUE(write_document("0", {fmt::format("a/{}", index), 1, Buffer(kContentSize)}));
     serials.insert(fmt::format("{:02X}", index));
   }
-  get_process("0").access->set_local_lists(serials, {});
+  install_list("0", serials);
   advance_time(1s);
   hosts_["2"].disk = DocumentTable(Document{"a/10", 1, Buffer(kContentSize)}.get_size());
   start_server("2");
@@ -123,10 +125,10 @@ TEST_F(DocumentReplicatorTest, DrainedServersCountForNoMajority) {
 
 TEST_F(DocumentReplicatorTest, ASuspensionLastsWhileAServerOfTheMapListsTheTruck) {
   start_servers(4);
-  for (const char* name : {"0", "1", "2"}) get_process(name).access->set_local_lists({}, {name});
+  for (const char* name : {"0", "1", "2"}) set_local_lists(name, "", {name});
   advance_time(500ms);
   EXPECT_THAT(get_access("3").suspended_trucks, ElementsAre("0", "1", "2"));
-  get_process("0").access->set_local_lists({}, {});
+  set_local_lists("0", "", {});
   hosts_["1"].disk = DocumentTable();
   start_server("1");
   advance_time(1s);

@@ -4,6 +4,17 @@
 #include "server/fleet/revocations.h"
 
 namespace haul::fleet {
+namespace {
+
+void visit_entries(const DocumentTable::Bucket& bucket, std::string_view key_prefix,
+                   const auto& visit) {
+  for (auto entry = bucket.entries.lower_bound(key_prefix);
+       entry != bucket.entries.end() && entry->first.starts_with(key_prefix); ++entry) {
+    visit(entry->second);
+  }
+}
+
+}  // namespace
 
 BucketIndex DocumentTable::compute_bucket_index(std::string_view key) {
   return compute_sha256(to_bytes(key)).front();
@@ -24,6 +35,11 @@ Expected<bool> DocumentTable::merge_document(const DocumentPtr& document) {
   const auto previous = bucket.entries.find(key);
   const bool has_previous = previous != bucket.entries.end();
   if (has_previous && previous->second.revision >= revision) return false;
+  if (is_local_document(*document)) {
+    if (has_previous) bucket.entries.erase(previous);
+    bucket.entries.emplace(key, Entry{document, revision});
+    return true;
+  }
   const std::size_t new_size =
       size_ + document->get_size() - (has_previous ? previous->second.document->get_size() : 0);
   const bool is_access_document = affects_access(*document);
@@ -72,19 +88,17 @@ DocumentPtr DocumentTable::find_document(std::string_view key) const {
 std::vector<DocumentTable::Entry> DocumentTable::list_entries(BucketIndex index,
                                                               std::string_view key_prefix) const {
   std::vector<Entry> matches;
-  const auto& entries = buckets_[index].entries;
-  for (auto entry = entries.lower_bound(key_prefix);
-       entry != entries.end() && entry->first.starts_with(key_prefix); ++entry) {
-    matches.push_back(entry->second);
-  }
+  visit_entries(buckets_[index], key_prefix, [&](const Entry& entry) {
+    if (!is_local_document(*entry.document)) matches.push_back(entry);
+  });
   return matches;
 }
 
 std::vector<DocumentPtr> DocumentTable::list_documents(std::string_view key_prefix) const {
   std::vector<DocumentPtr> documents;
-  for (std::size_t index = 0; index < kBucketCount; ++index) {
-    for (Entry& entry : list_entries(index, key_prefix))
-      documents.push_back(std::move(entry.document));
+  for (const Bucket& bucket : buckets_) {
+    visit_entries(bucket, key_prefix,
+                  [&](const Entry& entry) { documents.push_back(entry.document); });
   }
   return documents;
 }

@@ -14,8 +14,8 @@ namespace haul::fleet {
 
 inline constexpr std::size_t kMaxDocumentKeySize = 256;
 inline constexpr std::size_t kMaxDocumentContentSize = kMebibyte;
-// Of all documents together, as Document::get_size() counts them. Revocations and suspensions may
-// raise it to twice this, so that other documents never keep one out.
+// Of all documents together, as Document::get_size() counts them. Suspensions may raise it to
+// twice this, so that other documents never keep one out. Local documents do not count.
 inline constexpr std::size_t kMaxDocumentTableSize = 256 * kMebibyte;
 // The unit of comparison between servers, and of storage. Part of both formats.
 inline constexpr std::size_t kBucketCount = 256;
@@ -60,7 +60,7 @@ class DocumentTable {
   };
   struct Bucket {
     std::map<std::string_view, Entry> entries;  // Each key refers to its own document.
-    std::uint64_t digest = 0;                   // The XOR of the revisions' hashes.
+    std::uint64_t digest = 0;                   // The XOR of the replicated revisions' hashes.
   };
 
   DocumentTable() = default;
@@ -76,6 +76,7 @@ class DocumentTable {
   [[nodiscard]] std::size_t get_size() const { return size_; }
   // Null if absent.
   [[nodiscard]] DocumentPtr find_document(std::string_view key) const;
+  // Without the local documents; see is_local_document().
   [[nodiscard]] std::vector<Entry> list_entries(BucketIndex index,
                                                 std::string_view key_prefix) const;
   // In no particular order.
@@ -83,7 +84,7 @@ class DocumentTable {
   [[nodiscard]] const std::array<Bucket, kBucketCount>& get_buckets() const { return buckets_; }
   // Equal for equal tables.
   [[nodiscard]] std::uint64_t compute_digest() const;
-  // Equal for tables with the same revocations and suspensions.
+  // Equal for tables with the same suspensions.
   [[nodiscard]] std::uint64_t get_access_digest() const { return access_digest_; }
 
  private:

@@ -59,7 +59,7 @@ TEST_F(IngestGateTest, TwoReplicasInAMinorityServeNoTruckAndNoOperator) {
   append_bytes();
   bool is_refused = false;
   get_process("0").access->authorize_holder(
-      now_, "0A", [&](const Expected<>& result) { is_refused = !result; });
+      now_, {.serial = "0A"}, [&](const Expected<>& result) { is_refused = !result; });
   advance_time(6s);
   EXPECT_EQ(std::tie(append_count_, failure_count_, released_bytes_), std::tuple(0U, 1U, 10U));
   EXPECT_TRUE(is_refused);
@@ -87,12 +87,12 @@ TEST_F(IngestGateTest, AShortPartitionOnlyDelaysAWriter) {
 
 TEST_F(IngestGateTest, RequestsThatWaitedDuringARevocationAreDiscarded) {
   hosts_["0"].is_isolated = true;
-  get_process("1").access->set_local_lists({"0A"}, {});
+  install_list("1", {"0A"});
   advance_time(1s);
   append_bytes();
   std::optional<Expected<>> authorization;
   get_process("0").access->authorize_holder(
-      now_, "0A", [&](const Expected<>& result) { authorization = result; });
+      now_, {.serial = "0A"}, [&](const Expected<>& result) { authorization = result; });
   hosts_["0"].is_isolated = false;
   advance_time(3s);
   EXPECT_EQ(std::tie(append_count_, failure_count_, released_bytes_), std::tuple(0U, 1U, 10U));

@@ -1,11 +1,14 @@
 #include "server/fleet/revocations.h"
 
+#include <algorithm>
+
 #include "base/tagged_codec.h"
 
 namespace haul::fleet {
 namespace {
 
 constexpr std::string_view kRevocationPrefix = "revocation/";
+constexpr std::string_view kListPrefix = "revocation-lists/";
 constexpr std::string_view kSuspensionPrefix = "suspension/";
 
 struct SuspensionList {
@@ -36,6 +39,33 @@ std::set<std::string> list_revoked_serials(const DocumentTable& table) {
   return serials;
 }
 
+std::vector<Document> make_list_updates(const DocumentTable& table, std::string_view pem) {
+  std::vector<Document> documents;
+  for (std::size_t index = 0;; ++index) {
+    std::string key = make_key(kListPrefix, std::to_string(index));
+    const DocumentPtr stored = table.find_document(key);
+    if (!stored && pem.empty()) return documents;
+    const Bytes part = to_bytes(pem.substr(0, kMaxDocumentContentSize));
+    pem.remove_prefix(part.size());
+    if (stored && std::ranges::equal(stored->content, part)) continue;
+    documents.push_back(
+        {std::move(key), stored ? stored->version + 1 : 1, Buffer(part.begin(), part.end())});
+  }
+}
+
+std::string read_stored_lists(const DocumentTable& table) {
+  std::string pem;
+  for (std::size_t index = 0;; ++index) {
+    const DocumentPtr part = table.find_document(make_key(kListPrefix, std::to_string(index)));
+    if (!part) return pem;
+    pem += to_string_view(part->content);
+  }
+}
+
+bool is_local_document(const Document& document) {
+  return document.key.starts_with(kRevocationPrefix) || document.key.starts_with(kListPrefix);
+}
+
 std::optional<Document> make_suspension_update(const DocumentTable& table, std::string_view server,
                                                const std::set<std::string>& trucks) {
   if (list_suspended_trucks(table, {std::string(server)}) == trucks) return std::nullopt;
@@ -57,7 +87,7 @@ std::set<std::string> list_suspended_trucks(const DocumentTable& table,
 }
 
 bool affects_access(const Document& document) {
-  return document.key.starts_with(kRevocationPrefix) || document.key.starts_with(kSuspensionPrefix);
+  return is_local_document(document) || document.key.starts_with(kSuspensionPrefix);
 }
 
 }  // namespace haul::fleet

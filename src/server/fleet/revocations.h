@@ -1,4 +1,4 @@
-// Revoked certificates and suspended trucks, as replicated documents.
+// Revoked certificates and suspended trucks, as documents.
 #pragma once
 
 #include <optional>
@@ -12,6 +12,13 @@ namespace haul::fleet {
 std::vector<Document> make_revocation_documents(const std::set<std::string>& serials);
 std::set<std::string> list_revoked_serials(const DocumentTable& table);
 
+// The documents that make read_stored_lists() return `pem`, the text of the signed lists.
+std::vector<Document> make_list_updates(const DocumentTable& table, std::string_view pem);
+std::string read_stored_lists(const DocumentTable& table);
+
+// True for these two kinds, which a server stores for itself and takes from no peer.
+bool is_local_document(const Document& document);
+
 // A document without a version that publishes `trucks`, the `revoked_trucks` of the configuration
 // of `server`. Empty if `table` already has that list.
 std::optional<Document> make_suspension_update(const DocumentTable& table, std::string_view server,
@@ -20,7 +27,7 @@ std::optional<Document> make_suspension_update(const DocumentTable& table, std::
 std::set<std::string> list_suspended_trucks(const DocumentTable& table,
                                             const std::vector<std::string>& servers);
 
-// True if `document` is of one of these two kinds.
+// True if `document` is of one of these three kinds.
 bool affects_access(const Document& document);
 
 }  // namespace haul::fleet

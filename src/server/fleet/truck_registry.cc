@@ -52,6 +52,7 @@ void merge_truck_status(admin::TruckStatus& merged, admin::TruckStatus truck, tl
     merged.handshake_time_ms = truck.handshake_time_ms;
     merged.certificate_serial = std::move(truck.certificate_serial);
     merged.certificate_expiry_time = truck.certificate_expiry_time;
+    merged.certificate_key_hash = std::move(truck.certificate_key_hash);
   }
   const bool is_later = is_later_sequence(truck.report.sequence, merged.report.sequence)
                             .value_or(rank_report(truck) >= rank_report(merged));
@@ -111,7 +112,8 @@ void TruckRegistry::record_connection_change(const tls::Identity& truck, bool is
                  .last_contact_time = now_ms / 1000,
                  .handshake_time_ms = now_ms,
                  .certificate_serial = truck.serial,
-                 .certificate_expiry_time = truck.not_after},
+                 .certificate_expiry_time = truck.not_after,
+                 .certificate_key_hash = truck.key_hash},
                 /*is_own_contact=*/true);
   }
   if (const auto entry = entries_.find(truck.name); entry != entries_.end()) {
@@ -151,7 +153,8 @@ bool TruckRegistry::is_access_current() const {
 bool TruckRegistry::is_revoked(const admin::TruckStatus& truck) const {
   const std::lock_guard lock(mutex_);
   return access_.suspended_trucks.contains(truck.name) ||
-         tls::is_serial_revoked(access_.revoked_serials, truck.certificate_serial);
+         tls::is_revoked(access_.revoked_serials, {.serial = truck.certificate_serial,
+                                                   .key_hash = truck.certificate_key_hash});
 }
 
 admin::TruckPage TruckRegistry::list_trucks(const std::string& after, std::size_t limit) const {

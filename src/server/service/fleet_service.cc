@@ -33,7 +33,7 @@ FleetService::FleetService(runtime::EventLoop& loop, Backend& backend,
                  std::bind_front(&FleetService::handle_document_change, this)),
       order_gate_(documents_.get_store(), documents_.get_replicator(),
                   std::bind_front(&FleetService::publish_document, this)),
-      access_(server_name_, documents_.get_store(), documents_.get_replicator(),
+      access_(server_name_, documents_.get_store(), documents_.get_replicator(), random_,
               hooks_.handle_access_change),
       orders_(documents_.get_store().get_table(), documents_.get_replicator(), random_,
               [this] { return read_order_clock(trucks_.get_clock()); }),
@@ -124,6 +124,9 @@ void FleetService::answer_query(Bytes request, QueryResponder respond) {
   auto query = decode_tagged<PeerQuery>(request);
   if (!query) return;
   if (auto* document_query = std::get_if<DocumentQuery>(&*query)) {
+    if (const auto* revocations = std::get_if<fleet::RevocationRequest>(&document_query->request)) {
+      return respond(encode_tagged(access_.get_revocations().handle_request(*revocations)));
+    }
     clock_history_.record_reading();  // The peer may be reading the steps for an erasure.
     documents_.answer_query(std::move(*document_query), std::move(respond));
   } else if (auto* listing_query = std::get_if<ListingQuery>(&*query)) {

@@ -4,6 +4,7 @@
 
 #include <csignal>
 #include <cstdlib>
+#include <span>
 #include <thread>
 
 #include "os/runtime/heap.h"
@@ -80,6 +81,15 @@ tl::unexpected<Error> attribute_error(std::string_view key, const Error& error) 
   return make_error(error.cause, "{}: {}", key, error.message);
 }
 
+std::string describe_unsigned_serials(std::span<const std::string> serials) {
+  constexpr std::size_t kMaxNamedCount = 20;
+  return fmt::format(
+      "no signed list covers {} revoked serial numbers, which stay revoked; install the newest "
+      "crl.pem, after `haul credentials revoke --admin --serial` for each that it lacks: {}{}",
+      serials.size(), fmt::join(serials.first(std::min(serials.size(), kMaxNamedCount)), " "),
+      serials.size() > kMaxNamedCount ? " ..." : "");
+}
+
 class Service {
  public:
   Service(SettingsSource source, Configuration configuration)
@@ -117,8 +127,7 @@ class Service {
         backend_->get_catalog(), fleet_->get_view(),
         std::bind_front(&runtime::EventLoop::post, &loop_),
         [this](const tls::Identity& client, fleet::ResultCallback callback) {
-          fleet_->get_access().authorize_holder(loop_.get_time(), client.serial,
-                                                std::move(callback));
+          fleet_->get_access().authorize_holder(loop_.get_time(), client, std::move(callback));
         },
         settings.startup.data_directory / "access.log");
     fleet_routes_.emplace(*admin_, fleet_->get_orders(), fleet_->get_listings(),
@@ -223,8 +232,9 @@ class Service {
   }
 
   void publish_access_lists() {
-    fleet_->get_access().set_local_lists(configuration_.credentials->get_revoked_serials(),
-                                         configuration_.settings.revoked_trucks);
+    fleet_->get_access().set_local_lists(
+        std::bind_front(&tls::Credentials::verify_revocation_lists, configuration_.credentials),
+        configuration_.credentials->get_revocations_pem(), configuration_.settings.revoked_trucks);
   }
 
   // Passes the configuration, with every server's revocations, to all threads.
@@ -274,11 +284,15 @@ class Service {
     }
     if (status.time > get_identity().not_after)
       status.unready_cause = "the certificate has expired";
-    if (tls::is_serial_revoked(access.revoked_serials, get_identity().serial)) {
+    if (tls::is_revoked(access.revoked_serials, get_identity())) {
       status.unready_cause = "the certificate is revoked";
     }
     if (const auto& error = fleet_->get_document_error()) {
       status.warnings.push_back("documents: " + error->message);
+    }
+    status.unsigned_revocations = fleet_->get_access().get_revocations().get_unsigned_serials();
+    if (!status.unsigned_revocations.empty()) {
+      status.warnings.push_back(describe_unsigned_serials(status.unsigned_revocations));
     }
     metrics.add("revoked_certificates", "Certificates that any server has revoked.",
                 tls::count_revoked_certificates(access.revoked_serials));

@@ -17,12 +17,14 @@ namespace {
 constexpr const char* kSignatureAlgorithms =
     "ed25519:ECDSA+SHA256:ECDSA+SHA384:RSA-PSS+SHA256:RSA-PSS+SHA384";
 
-bool is_signed_by_any(X509_CRL& list, const std::vector<CertificatePtr>& authorities) {
-  const bool is_signed = std::ranges::any_of(authorities, [&](const CertificatePtr& authority) {
+std::optional<std::size_t> find_signer(X509_CRL& list,
+                                       const std::vector<CertificatePtr>& authorities) {
+  const auto signer = std::ranges::find_if(authorities, [&](const CertificatePtr& authority) {
     return X509_CRL_verify(&list, X509_get0_pubkey(authority.get())) == 1;
   });
   ERR_clear_error();
-  return is_signed;
+  if (signer == authorities.end()) return std::nullopt;
+  return signer - authorities.begin();
 }
 
 }  // namespace
@@ -34,6 +36,7 @@ struct Credentials::Material {
   std::set<std::uint32_t> authority_hashes;
   Identity identity;
   SslContextPtr session_context;
+  std::string revocations_pem;
 
   // Fails if OpenSSL refuses the key, for example as too short.
   [[nodiscard]] bool configure(SSL_CTX& context) const {
@@ -58,7 +61,7 @@ struct Credentials::Material {
     HAUL_TRY(lists);
     std::set<std::string> revoked_serials;
     for (const RevocationListPtr& list : *lists) {
-      if (!is_signed_by_any(*list, authorities)) {
+      if (!find_signer(*list, authorities)) {
         return make_error(ErrorCause::kInvalidArgument,
                           "{}: a list is not signed by an authority in {}", kRevocationsFileName,
                           kAuthoritiesFileName);
@@ -126,7 +129,8 @@ Expected<CredentialsPtr> Credentials::parse(const CredentialFiles& files) {
                .certificate = std::move(certificates->front()),
                .authorities = std::move(*authorities),
                .identity = std::move(*identity),
-               .session_context = {SSL_CTX_new(TLS_method()), SSL_CTX_free}});
+               .session_context = {SSL_CTX_new(TLS_method()), SSL_CTX_free},
+               .revocations_pem = files.revocations});
   // OpenSSL decodes a certificate's extensions on first use, which handshake threads would share.
   X509_get_extension_flags(material->certificate.get());
   for (const CertificatePtr& authority : material->authorities) {
@@ -150,6 +154,20 @@ CredentialsPtr Credentials::add_revoked_serials(std::set<std::string> serials) c
 }
 
 const Identity& Credentials::get_identity() const { return material_->identity; }
+
+const std::string& Credentials::get_revocations_pem() const { return material_->revocations_pem; }
+
+Expected<std::vector<RevocationList>> Credentials::verify_revocation_lists(
+    const std::string& pem) const {
+  const auto parsed = parse_revocation_lists(pem, kRevocationsFileName);
+  HAUL_TRY(parsed);
+  std::vector<RevocationList> lists;
+  for (const RevocationListPtr& list : *parsed) {
+    lists.push_back(
+        {to_pem(*list), list_revoked_serials(*list), find_signer(*list, material_->authorities)});
+  }
+  return lists;
+}
 
 Expected<std::vector<VerifiedCertificate>> Credentials::verify_certificates(
     const std::string& pem, std::string_view source_name) const {
@@ -184,7 +202,7 @@ Expected<> Credentials::check_peer(const Identity& peer, WallTime time) const {
     return make_error(ErrorCause::kFailed, "the certificate of {} '{}' {}", to_string(peer.role),
                       peer.name, cause);
   };
-  if (is_serial_revoked(revoked_serials_, peer.serial)) {
+  if (is_revoked(revoked_serials_, peer)) {
     return refuse(fmt::format("is revoked (serial={})", peer.serial));
   }
   // Ends the sessions that an authority admitted before a reload removed it.
@@ -215,7 +233,7 @@ void Credentials::configure_ssl_context(SSL_CTX& context,
   require_peer_certificate(
       context, [self = shared_from_this(), roles = std::set(peer_roles)](const Identity& peer) {
         if (!roles.contains(peer.role)) return X509_V_ERR_INVALID_PURPOSE;
-        if (is_serial_revoked(self->revoked_serials_, peer.serial)) return X509_V_ERR_CERT_REVOKED;
+        if (is_revoked(self->revoked_serials_, peer)) return X509_V_ERR_CERT_REVOKED;
         const WallTime time = read_system_clock();
         if (self->check_peer(peer, time)) return X509_V_OK;
         return time.seconds < peer.not_before ? X509_V_ERR_CERT_NOT_YET_VALID

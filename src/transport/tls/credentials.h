@@ -4,8 +4,10 @@
 #include <filesystem>
 #include <initializer_list>
 #include <memory>
+#include <optional>
 #include <set>
 #include <string>
+#include <vector>
 
 #include "base/error.h"
 #include "transport/tls/identity.h"
@@ -41,6 +43,12 @@ struct VerifiedCertificate {
   std::string pem;
 };
 
+struct RevocationList {
+  std::string pem;
+  std::set<std::string> serials;
+  std::optional<std::size_t> authority;  // The index of the trusted one that has signed it.
+};
+
 class Credentials;
 using CredentialsPtr = std::shared_ptr<const Credentials>;
 using SslContextPtr = std::shared_ptr<ssl_ctx_st>;
@@ -56,9 +64,11 @@ class Credentials : public std::enable_shared_from_this<Credentials> {
   ~Credentials();
 
   [[nodiscard]] const Identity& get_identity() const;
-  [[nodiscard]] const std::set<std::string>& get_revoked_serials() const {
-    return revoked_serials_;
-  }
+  // The text of crl.pem.
+  [[nodiscard]] const std::string& get_revocations_pem() const;
+  // Also returns the lists that no trusted authority has signed.
+  [[nodiscard]] Expected<std::vector<RevocationList>> verify_revocation_lists(
+      const std::string& pem) const;
   // A copy that also refuses the certificates with `serials`. Session tickets stay valid.
   [[nodiscard]] CredentialsPtr add_revoked_serials(std::set<std::string> serials) const;
   // Fails if `peer` is revoked, expired, not yet valid or from an authority that is not trusted. A

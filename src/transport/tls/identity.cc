@@ -8,6 +8,7 @@
 #include <ctime>
 
 #include "base/bytes.h"
+#include "base/sha256.h"
 
 namespace haul::tls {
 
@@ -61,6 +62,18 @@ std::string get_key_prefix(const std::string& serial) {
 
 bool is_serial_revoked(const std::set<std::string>& revoked_serials, const std::string& serial) {
   return revoked_serials.contains(serial) || revoked_serials.contains(get_key_prefix(serial));
+}
+
+bool is_revoked(const std::set<std::string>& revoked_serials, const Identity& identity) {
+  return is_serial_revoked(revoked_serials, identity.serial) ||
+         revoked_serials.contains(identity.key_hash);
+}
+
+std::array<std::uint8_t, kKeyPrefixSize> hash_public_key(Bytes public_key) {
+  std::array<std::uint8_t, kKeyPrefixSize> prefix{};
+  std::copy_n(compute_sha256(public_key).begin(), prefix.size(), prefix.begin());
+  prefix[0] = (prefix[0] & 0x3f) | 0x40;  // Positive, and of a fixed size in DER.
+  return prefix;
 }
 
 std::size_t count_revoked_certificates(const std::set<std::string>& revoked_serials) {

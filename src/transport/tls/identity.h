@@ -1,6 +1,7 @@
 // What a certificate of the fleet says about its holder.
 #pragma once
 
+#include <array>
 #include <cstdint>
 #include <set>
 #include <string>
@@ -45,9 +46,16 @@ struct Identity {
   UnixTime not_before = 0;
   UnixTime not_after = 0;
   std::uint32_t issuer_hash =
-      0;  // Of the issuer's name. It selects an authority and proves nothing.
+      0;                 // Of the issuer's name. It selects an authority and proves nothing.
+  std::string key_hash;  // What get_key_prefix() returns for new certificates of the key.
 
-  HAUL_FIELDS(role, name, serial, not_before, not_after, issuer_hash)
+  HAUL_FIELDS(role, name, serial, not_before, not_after, issuer_hash, key_hash)
+};
+
+// What the servers remember of a truck's last handshake.
+struct PresentedCertificate {
+  std::string serial;
+  std::string key_hash;  // Empty if an earlier release has recorded that handshake.
 };
 
 // A serial number starts with this many bytes of a hash of its key. Revoking that prefix as a
@@ -56,6 +64,9 @@ inline constexpr std::size_t kKeyPrefixSize = 10;
 
 std::string get_key_prefix(const std::string& serial);
 bool is_serial_revoked(const std::set<std::string>& revoked_serials, const std::string& serial);
+// Also by its key, since the serial numbers of 0.2.0 and earlier are random.
+bool is_revoked(const std::set<std::string>& revoked_serials, const Identity& identity);
+std::array<std::uint8_t, kKeyPrefixSize> hash_public_key(Bytes public_key);
 // Omits the key prefixes.
 std::size_t count_revoked_certificates(const std::set<std::string>& revoked_serials);
 

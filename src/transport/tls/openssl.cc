@@ -168,12 +168,15 @@ Expected<Identity> read_identity(const X509& certificate) {
   auto name = read_subject_attribute(subject, NID_commonName);
   HAUL_TRY(name);
   HAUL_TRY(validate_name(*name));
+  const ASN1_BIT_STRING* key = X509_get0_pubkey_bitstr(&certificate);
+  const auto key_hash = hash_public_key(Bytes(key->data, key->length));
   return Identity{.role = *role,
                   .name = std::move(*name),
                   .serial = format_serial(X509_get0_serialNumber(&certificate)),
                   .not_before = to_unix_time(X509_get0_notBefore(&certificate)),
                   .not_after = to_unix_time(X509_get0_notAfter(&certificate)),
-                  .issuer_hash = hash_name(X509_get_issuer_name(&certificate))};
+                  .issuer_hash = hash_name(X509_get_issuer_name(&certificate)),
+                  .key_hash = fmt::format("{:02X}", fmt::join(key_hash, ""))};
 }
 
 ScopedSimulatedRandom::ScopedSimulatedRandom(std::uint64_t seed) : random_(seed) {

@@ -1,6 +1,8 @@
 // Servers with documents and access control, on a simulated network and simulated disks.
 #pragma once
 
+#include <absl/strings/str_split.h>
+#include <fmt/format.h>
 #include <gmock/gmock.h>
 
 #include "server/fleet/access_control.h"
@@ -19,6 +21,7 @@ class DocumentCluster : public testing::Test {
     bool is_disk_failing = false;
     bool is_isolated = false;
     std::shared_ptr<Process> process;
+    std::vector<std::string> authorities{"ca"};
   };
 
   // Drops `action` if `process` ends first.
@@ -52,7 +55,11 @@ class DocumentCluster : public testing::Test {
     };
     schedule_action(draw_delay(), recipient.process,
                     [&recipient, respond, decoded = transmit_message(request)] {
-                      recipient.process->replicator->handle_request(decoded, respond);
+                      Process& process = *recipient.process;
+                      if (const auto* query = std::get_if<RevocationRequest>(&decoded)) {
+                        return respond(process.access->get_revocations().handle_request(*query));
+                      }
+                      process.replicator->handle_request(decoded, respond);
                     });
   }
 
@@ -83,9 +90,37 @@ class DocumentCluster : public testing::Test {
     process.replicator.emplace(
         name, *process.store, random_,
         std::bind_front(&DocumentCluster::send_request, this, std::ref(host)));
-    process.access.emplace(name, *process.store, *process.replicator, [] {});
+    process.access.emplace(name, *process.store, *process.replicator, random_, [] {});
+    set_local_lists(name, "", {});
     distribute_map();
     return process;
+  }
+
+  // A list is a line with the name of its authority and its serial numbers.
+  static std::string format_list(const std::string& authority,
+                                 const std::set<std::string>& serials) {
+    return serials.empty() ? "" : fmt::format("{} {}\n", authority, fmt::join(serials, " "));
+  }
+
+  void set_local_lists(const std::string& name, const std::string& text,
+                       std::set<std::string> suspended_trucks) {
+    const auto parse_lists = [authorities = hosts_.at(name).authorities](const std::string& lines) {
+      std::vector<tls::RevocationList> lists;
+      for (const auto line : absl::StrSplit(lines, '\n', absl::SkipEmpty())) {
+        const std::vector<std::string> words = absl::StrSplit(line, ' ');
+        lists.push_back({std::string(line) + '\n', {words.begin() + 1, words.end()}});
+        const auto authority = std::ranges::find(authorities, words[0]);
+        if (authority != authorities.end())
+          lists.back().authority = authority - authorities.begin();
+      }
+      return lists;
+    };
+    get_process(name).access->set_local_lists(parse_lists, text, std::move(suspended_trucks));
+  }
+
+  void install_list(const std::string& name, const std::set<std::string>& serials,
+                    const std::string& authority = "ca") {
+    set_local_lists(name, format_list(authority, serials), {});
   }
 
   void distribute_map() {

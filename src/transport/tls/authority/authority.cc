@@ -1,6 +1,5 @@
 #include "transport/tls/authority/authority.h"
 
-#include <absl/strings/ascii.h>
 #include <openssl/err.h>
 #include <openssl/x509v3.h>
 
@@ -22,13 +21,6 @@ void add_subject_attribute(X509& certificate, int attribute, std::string_view va
   HAUL_CHECK(X509_NAME_add_entry_by_NID(X509_get_subject_name(&certificate), attribute,
                                         MBSTRING_UTF8, to_bytes(value).data(),
                                         static_cast<int>(value.size()), -1, 0) == 1);
-}
-
-std::array<std::uint8_t, kKeyPrefixSize> hash_public_key(Bytes public_key) {
-  std::array<std::uint8_t, kKeyPrefixSize> prefix{};
-  std::copy_n(compute_sha256(public_key).begin(), prefix.size(), prefix.begin());
-  prefix[0] = (prefix[0] & 0x3f) | 0x40;  // Positive, and of a fixed size in DER.
-  return prefix;
 }
 
 CertificatePtr create_certificate(RandomSource& random, EVP_PKEY& key, std::string_view unit,
@@ -63,10 +55,6 @@ void sign_certificate(X509& certificate, X509& issuer, EVP_PKEY& issuer_key,
 }
 
 }  // namespace
-
-std::string compute_key_prefix(const std::string& public_key) {
-  return absl::AsciiStrToUpper(to_hex(hash_public_key(to_bytes(public_key))));
-}
 
 struct Authority::Material {
   KeyPtr key;

@@ -23,10 +23,6 @@ struct Validity {
 // The wall time of a simulation, at which create_test_credentials() certificates are valid.
 inline constexpr WallTime kSimulatedWallTime{.seconds = 1'900'000'000};
 
-// What get_key_prefix() returns for new certificates of the raw `public_key`. The serial numbers of
-// 0.2.0 and earlier are random.
-std::string compute_key_prefix(const std::string& public_key);
-
 // Keys are Ed25519, so every certificate and signature has a fixed size.
 class Authority {
  public:

@@ -150,8 +150,7 @@ Expected<std::vector<IssuedCertificate>> find_certificates(const fs::path& direc
     return load_certificate(paths[index]).map([&](IssuedCertificate certificate) {
       std::error_code ignored;
       certificate.write_time = fs::last_write_time(paths[index], ignored);
-      certificate.is_revoked =
-          is_serial_revoked(loaded.revoked_serials, certificate.identity.serial);
+      certificate.is_revoked = is_revoked(loaded.revoked_serials, certificate.identity);
       certificate.has_previous_issuer = !loaded.authority.is_issuer_of(certificate.identity);
       certificates[index] = std::move(certificate);
     });
@@ -186,9 +185,8 @@ Expected<> check_key(const fs::path& directory, const LoadedAuthority& loaded,
   HAUL_TRY(revoked_keys);
   const auto revocation = revoked_keys->find(certificate->public_key);
   // The directory may have no certificate of a revoked key.
-  const std::string serial = revocation == revoked_keys->end()
-                                 ? compute_key_prefix(certificate->public_key)
-                                 : revocation->second;
+  const std::string serial =
+      revocation == revoked_keys->end() ? certificate->identity.key_hash : revocation->second;
   if (!is_serial_revoked(loaded.revoked_serials, serial)) return {};
   return make_error(
       ErrorCause::kFailed,
@@ -513,13 +511,14 @@ Expected<std::vector<IssuedCertificate>> list_certificates(const fs::path& direc
 Expected<std::vector<Identity>> revoke_certificates(const fs::path& directory,
                                                     const std::string& name,
                                                     const std::string& serial,
-                                                    const std::string& presented_serial) {
+                                                    const PresentedCertificate& presented) {
   const auto is_digit = [](char digit) {
     return std::string_view("0123456789ABCDEF").find(digit) != std::string_view::npos;
   };
-  if (!std::ranges::all_of(presented_serial, is_digit)) {
-    return make_error(ErrorCause::kFailed, "the presented serial={:?} is not hexadecimal",
-                      presented_serial);
+  if (!std::ranges::all_of(presented.serial + presented.key_hash, is_digit)) {
+    return make_error(ErrorCause::kFailed,
+                      "the presented serial={:?} or key_hash={:?} is not hexadecimal",
+                      presented.serial, presented.key_hash);
   }
   const FileDescriptor lock = wait_for_directory_lock(directory);
   auto loaded = load_active_authority(directory);
@@ -534,8 +533,10 @@ Expected<std::vector<Identity>> revoke_certificates(const fs::path& directory,
       revoked_keys.insert(certificate.public_key);
     }
   }
-  if (!presented_serial.empty()) {
-    loaded->revoked_serials.insert({presented_serial, get_key_prefix(presented_serial)});
+  if (!presented.serial.empty()) {
+    loaded->revoked_serials.insert({presented.serial, presented.key_hash.empty()
+                                                          ? get_key_prefix(presented.serial)
+                                                          : presented.key_hash});
   } else if (revoked_keys.empty()) {
     return make_error(ErrorCause::kNotFound, "{} issued no certificate with name='{}' serial='{}'",
                       directory.string(), name, serial);
@@ -544,8 +545,7 @@ Expected<std::vector<Identity>> revoke_certificates(const fs::path& directory,
   for (const IssuedCertificate& certificate : *certificates) {
     if (!revoked_keys.contains(certificate.public_key)) continue;
     matches.push_back(certificate.identity);
-    loaded->revoked_serials.insert(
-        {certificate.identity.serial, compute_key_prefix(certificate.public_key)});
+    loaded->revoked_serials.insert({certificate.identity.serial, certificate.identity.key_hash});
   }
   HAUL_TRY(write_revocations(directory, loaded->authority, loaded->revoked_serials));
   return matches;

@@ -82,11 +82,11 @@ Expected<FleetRenewalResult> renew_truck_certificates(const std::filesystem::pat
 
 // Adds to the directory's crl.pem every certificate issued so far that has `name` and `serial`,
 // where an empty argument matches all, and the others for the same keys under any name, and returns
-// them. A `presented_serial` that is not empty is added with its key, even if the directory lacks
-// its certificate. Fails with kNotFound if there is nothing to add.
+// them. Unless it is empty, `presented` is added with its key, even if the directory lacks that
+// certificate. Fails with kNotFound if there is nothing to add.
 Expected<std::vector<Identity>> revoke_certificates(const std::filesystem::path& directory,
                                                     const std::string& name,
                                                     const std::string& serial,
-                                                    const std::string& presented_serial);
+                                                    const PresentedCertificate& presented);
 
 }  // namespace haul::tls

@@ -1,0 +1,93 @@
+// Brings every revocation to every server, without trusting any one peer. See
+// journal/signed-revocations.md.
+#pragma once
+
+#include <functional>
+#include <map>
+#include <memory>
+#include <set>
+#include <string>
+#include <vector>
+
+#include "server/fleet/document_replicator.h"
+#include "transport/tls/credentials.h"
+
+namespace haul::fleet {
+
+// Of what one server offers: its lists, and its serial numbers that they do not cover.
+inline constexpr std::size_t kMaxRevocationOfferSize = 2 * tls::kMaxCredentialFileSize;
+
+// A server revokes a serial number for good if a list that it can verify has it, if its own disk
+// has it, or if two peers have revoked it.
+//
+// Sans-I/O. The arguments of the constructor must outlive it, and no callback may run after its
+// destruction.
+class RevocationReplicator final : public Task {
+ public:
+  using ListParser =
+      std::function<Expected<std::vector<tls::RevocationList>>(const std::string& pem)>;
+
+  RevocationReplicator(std::string server_name, DocumentStore& store, DocumentReplicator& documents,
+                       RandomSource& random);
+
+  // From this server's ca.pem and crl.pem.
+  void set_local_lists(ListParser parse_lists, const std::string& pem);
+  void set_peers(std::vector<std::string> peers);
+  [[nodiscard]] DocumentReply handle_request(const RevocationRequest& request);
+
+  // Later passes true if `server` has answered, has the same suspensions, and has no revocation
+  // that this server must still fetch or decide.
+  void compare_access(const std::string& server, std::function<void(bool is_confirmed)> callback);
+
+  [[nodiscard]] const std::set<std::string>& get_serials() const { return serials_; }
+  // Those that no list of a trusted authority covers.
+  [[nodiscard]] const std::vector<std::string>& get_unsigned_serials() const {
+    return unsigned_serials_;
+  }
+  // True once this server has the revocations of a majority, of which it may be a part.
+  [[nodiscard]] bool is_caught_up() const { return is_caught_up_; }
+
+  void process(TimePoint now) override;
+  [[nodiscard]] TimePoint get_next_deadline() const override;
+
+ private:
+  struct Peer {
+    bool has_answered = false;
+    std::optional<std::uint64_t> merged_digest;  // Of the last offer that this server has merged.
+    std::set<std::string> claimed_serials;       // In that offer, and not revoked here.
+    bool is_fetching = false;
+  };
+
+  void request_digest(const std::string& server, bool is_announcement,
+                      std::function<void(const DocumentReply*, bool is_merged)> callback);
+  // Returns true if the offer with `digest` is merged, and fetches it otherwise.
+  bool handle_digest(const std::string& server, std::uint64_t digest);
+  void fetch_offer(const std::string& server, std::uint64_t digest,
+                   const std::shared_ptr<Buffer>& received);
+  void merge_offer(const std::string& server, std::uint64_t digest, Bytes encoded);
+  void merge_list(tls::RevocationList list);
+  void revoke_serials(const std::set<std::string>& serials);
+  void publish_offer();
+  void update_progress();
+  [[nodiscard]] bool is_decided(const std::string& server) const;
+  // Includes this server.
+  [[nodiscard]] bool has_majority(
+      const std::function<bool(const std::string& server, const Peer&)>& is_counted) const;
+
+  std::string server_name_;
+  DocumentStore& store_;
+  DocumentReplicator& documents_;
+  RandomSource& random_;
+  ListParser parse_lists_;
+  std::optional<std::map<std::string, Peer>> peers_;
+  std::set<std::string> serials_;
+  // Verified. None is a subset of another from the same authority.
+  std::vector<tls::RevocationList> lists_;
+  std::vector<std::string> unsigned_serials_;
+  Buffer offer_;
+  std::uint64_t digest_ = 0;  // Of offer_; 0 if it is empty.
+  bool is_caught_up_ = false;
+  TimePoint next_poll_time_;
+};
+
+}  // namespace haul::fleet
