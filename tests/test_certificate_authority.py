@@ -184,6 +184,35 @@ def test_restored_authority_revokes_the_key_that_a_truck_presented(testbed, name
     assert server.send_file().wait() == 0
 
 
+def test_restored_authority_revokes_the_key_of_a_certificate_with_a_random_serial(testbed):
+    """Release 0.2.0 issued such certificates."""
+    server = MonitoredServer(testbed)
+    authority = testbed.authority_directory
+    backup = shutil.copytree(authority, testbed.make_path("backup"))
+    truck = testbed.get_credentials("truck")
+    request_path = testbed.make_path("request.csr")
+    request_path.write_text(
+        testbed.run_haul("enrol", "--credentials", truck, "--name", "truck-1").stdout)
+
+    def replace_serial(serial):
+        run_checked(["openssl", "x509", "-req", "-in", request_path, "-CA", authority / "ca.pem",
+                     "-CAkey", authority / "ca-key.pem", "-set_serial", f"0x{serial}",
+                     "-subj", "/OU=truck/CN=truck-1", "-out", truck / "certificate.pem"])
+
+    replace_serial("41" * 16)
+    assert server.send_file().wait() == 0
+    result = server.run_admin("credentials revoke", "--dir", backup, "--name", "truck-1")
+    assert result.returncode == 0 and "41" * 16 in result.stdout, result.stderr
+    shutil.copy(backup / "crl.pem", testbed.get_credentials("server"))
+    assert server.reload()
+    assert server.send_file().wait() == 1
+    replace_serial("42" * 16)
+    client = server.send_file()
+    assert client.wait() == 1 and "revoked" in client.read_stderr()
+    result = write_truck_certificate(testbed, "sign", truck, request_path, directory=backup)
+    assert result.returncode == 1 and "is revoked" in result.stderr
+
+
 def test_revocation_states_what_it_may_omit(testbed):
     server = MonitoredServer(testbed)
     testbed.get_credentials("truck")

@@ -4,6 +4,8 @@ import os
 import shutil
 import signal
 
+import pytest
+
 from harness import wait_until, write_random_file
 from harness.etcd import Etcd
 from harness.local_cluster import LocalCluster
@@ -96,3 +98,37 @@ def test_suspension_applies_everywhere_until_its_server_ends_it(testbed):
     assert informed.reload("")
     wait_until(lambda: other.fetch_metrics()["suspended_trucks"] == 0, "the suspension to end")
     other.save_file()
+
+
+@pytest.mark.parametrize("is_signed", [True, False])
+def test_a_server_key_alone_revokes_nothing_at_other_servers(testbed, is_signed):
+    *others, forger = start_monitored_cluster(testbed, is_routable=False)
+    testbed.get_credentials("truck")
+    other_authority = testbed.make_path("other-authority")
+    testbed.run_haul("credentials", "init", "--dir", other_authority).check_returncode()
+    shutil.copytree(testbed.authority_directory / "issued", other_authority / "issued",
+                    dirs_exist_ok=True)
+    testbed.run_haul("credentials", "revoke", "--dir", other_authority,
+                     "--name", "truck-1").check_returncode()
+    credentials = testbed.get_credentials("server", "server-3")
+    authorities = (credentials / "ca.pem").read_text()
+    assert forger.process.stop() == 0
+    (credentials / "ca.pem").write_text(authorities + (other_authority / "ca.pem").read_text())
+    shutil.copy(other_authority / "crl.pem", credentials)
+    forger.start()
+    forger.wait_for_metric("ready")
+    if not is_signed:
+        (credentials / "ca.pem").write_text(authorities)
+        (credentials / "crl.pem").unlink()
+        assert forger.reload()
+        assert forger.fetch_status()["unsigned_revocations"]
+    assert is_refused(forger, "truck-1")
+    for server in others:
+        assert server.process.stop() == 0
+        shutil.rmtree(server.data_directory)
+        server.start()
+        server.process.wait_for_log("no authority in ca.pem has signed")
+        server.wait_for_metric("ready")
+    for server in others:
+        server.save_file()
+        assert server.fetch_metrics()["revoked_certificates"] == 0

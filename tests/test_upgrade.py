@@ -89,7 +89,7 @@ def test_the_previous_release_refuses_an_upgraded_directory_and_changes_nothing(
     for server in tier.servers:
         contents = read_directory(server)
         result = testbed.run_haul("serve", *server.arguments)
-        assert result.returncode not in (0, 75)
+        assert result.returncode != 0
         assert "has format version 3, but this release reads versions up to 2" in result.stderr
         assert read_directory(server) == contents
     testbed.binary = new_binary

@@ -11,7 +11,7 @@ made later, stayed valid. Without a copy of its `certificate.pem`, no command co
 `sign` and `renew` refuse a key by that prefix too. The command cannot tell that a directory was restored, so it always says what may stay valid.
 
 **What stays open.** A certificate that the directory lacks and that is not the last one that the servers remember of a truck, so also that of any other role.
-Of a certificate from 0.2.0, [only the serial number is revoked](signing_restores_revoked_key_of_previous_release.md). `revoked_trucks` suspends a truck by name.
+`revoked_trucks` suspends a truck by name.
 
 **Rejected.** Revoking the name would also refuse the replacement, and a date cannot separate the two without trusting the workstation's clock. A counter of the
 name's revocations in each certificate would be lost with the same backup. Accepting any `--serial` would report a mistyped one as revoked.

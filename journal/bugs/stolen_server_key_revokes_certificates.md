@@ -1,4 +1,4 @@
-# A stolen server key can revoke any certificate (open)
+# A stolen server key can revoke any certificate
 
 **Found by:** recorded by the developers (RS22), from the design.
 
@@ -7,7 +7,7 @@ servers refuse that truck for good, although they never trusted the authority. T
 
 **Cause:** `crl.pem` is signed, but servers replicate only its serial numbers.
 
-**Why no fix exists while 0.2.0 is supported.** S4 requires a server to accept a bare serial number from one peer in two cases. In
+**Why no fix existed while 0.2.0 was supported.** S4 requires a server to accept a bare serial number from one peer in two cases. In
 each, the thief can send the same bytes under the same certificate, so no recipient can accept one and refuse the other.
 
 1. In a rolling upgrade, the list is installed on the last server of 0.2.0. The thief runs 0.2.0 too.
@@ -34,6 +34,6 @@ ignores bare serial numbers and no longer runs beside 0.2.0. A new authority mus
 witness. In a cluster, signed acknowledgements from two replicas would be a new protocol, which 0.2.0 servers do not speak; the
 thief would claim to be one.
 
-**What limits it:** [Security](../../docs/security.md#threats) states the threat and the recovery.
+**Fix.** Since servers upgrade together, case 1 is gone, and [signed revocations](../signed-revocations.md) answer case 2 with "unavailable".
 
-**Test:** `tests/known_issues/recorded_server/stolen_server_key_revokes_certificates.py`.
+**Test:** `test_a_server_key_alone_revokes_nothing_at_other_servers` and `RevocationReplicatorTest`.
