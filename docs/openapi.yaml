@@ -324,9 +324,9 @@ components:
       in: query
       schema: {type: string}
       description: >-
-        The lowest modification_time, or completion_time of a version without one: RFC 3339, a UTC
-        date or seconds since 1970.
-    until: {name: until, in: query, schema: {type: string}, description: The exclusive upper bound.}
+        Selects the recordings that end at or after this time: RFC 3339, a UTC date or seconds since 1970.
+        The end is modification_time or, without one, the time of the last saved byte.
+    until: {name: until, in: query, schema: {type: string}, description: Selects the files with an earlier recording_start_time.}
     cursor: {name: cursor, in: query, schema: {type: string}, description: The last next_cursor.}
   responses:
     Content:
@@ -371,6 +371,7 @@ components:
         sequence: {type: integer, description: "As completion_sequence, but also for a partial version."}
         export_key: {type: [string, "null"]}
         replicated: {type: boolean, description: "False in a list if one disk has bytes that may be committed, and no other can take them now. Then committed_offset, complete, completion_sequence, completion_time and an estimated size are null."}
+        recording_start_time: {type: [string, "null"], format: date-time, description: "If unknown, 15 minutes before the end."}
         modification_time: {type: [string, "null"], format: date-time, description: "On the truck; for a file that has grown since its upload opened, at least append_time."}
         completion_time: {type: [string, "null"], format: date-time}
         append_time: {type: string, format: date-time, description: When a server stored the last byte of an incomplete version.}
@@ -490,6 +491,7 @@ components:
               name: {type: string}
               name_hex: {type: string}
               size: {type: integer}
+              recording_start_time: {type: [string, "null"], format: date-time}
               modification_time: {type: [string, "null"], format: date-time}
               state: {type: string, description: "queued, uploading, on_request, open or failed."}
     Request:

@@ -157,7 +157,8 @@ def test_list_filters_by_prefix_and_modification_time(server):
             (["--prefix", "can-"], ["can-1", "can-2"]),
             (["--prefix", "v", "--truck", "truck-1"], ["video"]),
             (["--since", "2026-03-01T15:02+01:00"], ["can-2", "video"]),
-            (["--since", "2026-03-01T14:02:00Z", "--until", "2026-03-02"], ["can-2"])]:
+            (["--since", "2026-03-01T14:02:00Z", "--until", "2026-03-01T23:45Z"], ["can-2"]),
+            (["--since", "2026-03-01T23:45Z", "--until", "2026-03-01T23:45:01Z"], ["video"])]:
         assert [entry["name"] for entry in list_uploads(server, *arguments)] == expected_names
     assert "2026-03-01T14:01:59Z  can-1" in server.run_admin("list").stdout
     result = server.run_admin("list", "--since", "2026-03-01T14:02:00")

@@ -127,9 +127,9 @@ void add_commands(Command& root) {
   list.add_option("--truck", &arguments->truck, "Only this truck's uploads").set_value_name("NAME");
   list.add_option("--prefix", &arguments->name_prefix, "Only names that start with this text");
   list.add_option("--since", &arguments->since,
-                  "Only files modified at or after this time, such as 2027-01-08T14:02:00Z")
+                  "Only recordings that end at or after this time, such as 2027-01-08T14:02:00Z")
       .set_value_name("TIME");
-  list.add_option("--until", &arguments->until, "Only files modified before this time")
+  list.add_option("--until", &arguments->until, "Only recordings that start before this time")
       .set_value_name("TIME");
   list.add_option("--on-truck", &arguments->is_on_truck,
                   "List the truck's spool instead, as last reported");

@@ -177,9 +177,9 @@ void add_commands(Command& root) {
       .require();
   request
       .add_option("--since", &arguments->since,
-                  "Only files modified at or after this time, such as 2027-01-08T14:02:00Z")
+                  "Only recordings that end at or after this time, such as 2027-01-08T14:02:00Z")
       .set_value_name("TIME");
-  request.add_option("--until", &arguments->until, "Only files modified before this time")
+  request.add_option("--until", &arguments->until, "Only recordings that start before this time")
       .set_value_name("TIME");
   request.add_option("--wait", &arguments->should_wait,
                      "Wait until the files are saved; exit with 3 if none matches");

@@ -59,6 +59,7 @@ Expected<RequestRecord> parse_new_request(QueryParameters parameters) {
   if (request.until_ns && request.since_ns >= request.until_ns) {
     return make_error(ErrorCause::kInvalidArgument, "since must be earlier than until");
   }
+  request.widen_for_old_agents();
   return record;
 }
 

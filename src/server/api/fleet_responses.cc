@@ -14,7 +14,7 @@ void add_request(JsonWriter& json, const RequestRecord& record) {
   json.add_text("truck", record.truck);
   json.add_text("pattern", request.pattern);
   json.add_time("since", absl::FromUnixNanos(request.since_ns.value_or(0)));
-  json.add_time("until", absl::FromUnixNanos(request.until_ns.value_or(0)));
+  json.add_time("until", absl::FromUnixNanos(request.get_until_ns().value_or(0)));
   json.add_text("operator", record.operator_name);
   json.add_unix_time("creation_time", record.creation_unix_seconds);
   json.add_unix_time("expiry_time", record.expiry_unix_seconds);
@@ -27,6 +27,7 @@ void add_request(JsonWriter& json, const RequestRecord& record) {
 void add_spool_entry(JsonWriter& json, const upload::SpoolEntry& entry) {
   json.add_name(entry.name);
   json.add_number("size", entry.size);
+  json.add_unix_time("recording_start_time", entry.estimate_start_unix_seconds());
   json.add_unix_time("modification_time", entry.modification_unix_seconds);
   json.add_text("state", entry.state);
 }

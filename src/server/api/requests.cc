@@ -65,11 +65,9 @@ QueryParameters make_filter_parameters(const catalog::VersionFilter& filter) {
 
 bool ListRequest::is_in_time_range(const catalog::CatalogEntry& entry) const {
   if (!since && !until) return true;
-  if (entry.modification_time_ns == 0 && entry.completion_unix_seconds == 0) return false;
-  const absl::Time time = entry.modification_time_ns != 0
-                              ? absl::FromUnixNanos(entry.modification_time_ns)
-                              : absl::FromUnixSeconds(entry.completion_unix_seconds);
-  return includes_time(time);
+  const std::int64_t end_ns = entry.get_recording_end_ns();
+  return end_ns != 0 && overlaps_recording(absl::FromUnixNanos(entry.estimate_recording_start_ns()),
+                                           absl::FromUnixNanos(end_ns));
 }
 
 Expected<> parse_status_request(QueryParameters parameters) {

@@ -25,10 +25,10 @@ struct ListRequest {
   std::optional<absl::Time> until;  // Exclusive.
   std::uint64_t page_id = 0;        // From the cursor; see PagePrefetcher.
 
-  [[nodiscard]] bool includes_time(absl::Time time) const {
-    return (!since || time >= *since) && (!until || time < *until);
+  [[nodiscard]] bool overlaps_recording(absl::Time start, absl::Time end) const {
+    return (!since || end >= *since) && (!until || start < *until);
   }
-  // Tests the modification time, or without one the completion time.
+  // A version without any time is in no range.
   [[nodiscard]] bool is_in_time_range(const catalog::CatalogEntry& entry) const;
 };
 

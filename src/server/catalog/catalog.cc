@@ -3,7 +3,20 @@
 #include <algorithm>
 #include <tuple>
 
+#include "upload/protocol/recording.h"
+
 namespace haul::catalog {
+
+std::int64_t CatalogEntry::get_recording_end_ns() const {
+  constexpr std::int64_t kMaxUnixSeconds = Duration::max() / 1s;
+  if (modification_time_ns != 0) return modification_time_ns;
+  return Duration(1s * std::clamp<std::int64_t>(get_save_unix_seconds(), 0, kMaxUnixSeconds))
+      .count();
+}
+
+std::int64_t CatalogEntry::estimate_recording_start_ns() const {
+  return upload::estimate_recording_start(recording_start_ns, get_recording_end_ns());
+}
 
 bool VersionFilter::matches(const CatalogEntry& entry) const {
   return (!sha256 || entry.sha256 == sha256) && (!upload_id || entry.key.upload_id == upload_id);
@@ -19,7 +32,8 @@ CatalogEntry make_catalog_entry(const upload::VersionKey& key, const storage::Up
       .committed_offset = committed_offset,
       .generation = state.get_generation(),
       .modification_time_ns = state.modification_time_ns,
-      .ordinal = state.latest_attempt.ordinal};
+      .ordinal = state.latest_attempt.ordinal,
+      .recording_start_ns = state.recording_start_ns};
   if (state.is_complete()) {
     entry.committed_offset = entry.size;
     entry.modification_time_ns = state.get_saved_modification_time_ns();

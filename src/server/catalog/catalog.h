@@ -32,12 +32,16 @@ struct CatalogEntry {
   std::shared_ptr<Sha256State> read_state;
   // Of an incomplete version: when a server stored its last byte. 0 if unknown.
   std::int64_t append_unix_seconds = 0;
+  std::int64_t recording_start_ns = 0;  // As in UploadState.
 
   [[nodiscard]] bool is_complete() const { return completion_sequence > 0; }
   // The time from which its age counts, by a server's clock. 0 if unknown.
   [[nodiscard]] std::int64_t get_save_unix_seconds() const {
     return std::max(completion_unix_seconds, append_unix_seconds);
   }
+  // The modification time, or without one the time of the last byte. 0 if unknown, as is the next.
+  [[nodiscard]] std::int64_t get_recording_end_ns() const;
+  [[nodiscard]] std::int64_t estimate_recording_start_ns() const;
   bool operator==(const CatalogEntry&) const = default;
 };
 

@@ -9,7 +9,8 @@ Expected<admin::SpoolReport> filter_listing(const admin::ListRequest& request,
   HAUL_TRY(report);
   std::erase_if(report->listing.entries, [&](const upload::SpoolEntry& entry) {
     return !entry.name.starts_with(request.query.name_prefix) ||
-           !request.includes_time(absl::FromUnixSeconds(entry.modification_unix_seconds));
+           !request.overlaps_recording(absl::FromUnixSeconds(entry.estimate_start_unix_seconds()),
+                                       absl::FromUnixSeconds(entry.modification_unix_seconds));
   });
   return report;
 }

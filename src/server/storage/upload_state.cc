@@ -200,6 +200,9 @@ UploadState merge_states(const UploadState& left, const UploadState& right) {
       .last_append = std::max(left.last_append, right.last_append),
       .former_holders = concatenate_lists(left.former_holders, right.former_holders)};
   for (const UploadState* state : {&left, &right}) {
+    if (const std::int64_t start_ns = state->recording_start_ns;
+        start_ns != 0 && (merged.recording_start_ns == 0 || start_ns < merged.recording_start_ns))
+      merged.recording_start_ns = start_ns;
     if (state->latest_attempt != merged.latest_attempt) continue;
     merged.expected_size = std::max(merged.expected_size, state->expected_size);
     merged.expected_sha256 = std::max(merged.expected_sha256, state->expected_sha256);

@@ -133,6 +133,8 @@ struct UploadState {
   // Of the highest completion, while a later attempt is unfinished. Release 0.2.0 drops it.
   std::optional<std::int64_t> saved_modification_time_ns;
   std::vector<FormerHolder> former_holders;  // By ascending id. Release 0.2.0 drops them.
+  // The earliest of any attempt, since 1970; 0 if unknown. See upload/protocol/recording.h.
+  std::int64_t recording_start_ns = 0;
 
   [[nodiscard]] bool is_covered(const Attempt& attempt) const { return attempt <= removed_attempt; }
   // A replica acknowledges nothing further for `attempt`, whose truck must start another.
@@ -172,7 +174,7 @@ struct UploadState {
   HAUL_FIELDS(latest_attempt, removed_attempt, kept_attempt, removal_count, expected_size,
               expected_sha256, modification_time_ns, seal, completions, synced_prefixes, exports,
               reserved_ordinal, archived_attempt, purged_attempt, manifest, fenced_attempt,
-              last_append, saved_modification_time_ns, former_holders)
+              last_append, saved_modification_time_ns, former_holders, recording_start_ns)
   bool operator==(const UploadState&) const = default;
 };
 

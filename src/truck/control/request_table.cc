@@ -6,6 +6,7 @@
 #include <map>
 
 #include "base/tagged_codec.h"
+#include "upload/protocol/recording.h"
 
 namespace haul::control {
 namespace {
@@ -47,6 +48,12 @@ bool may_match_below(std::string_view pattern, std::string_view directory) {
          (prefix != pattern && directory.starts_with(prefix));
 }
 
+// Compares only the fields that release 0.2 stores too.
+bool is_same_request(const upload::FileRequest& left, const upload::FileRequest& right) {
+  return std::tie(left.id, left.pattern, left.since_ns, left.until_ns) ==
+         std::tie(right.id, right.pattern, right.since_ns, right.until_ns);
+}
+
 std::optional<std::int64_t> compute_arrival_bound(const Clocks& clocks) {
   if (!clocks.server_time) return std::nullopt;
   const bool is_slow = *clocks.server_time > clocks.system_time + kServerTimeTolerance;
@@ -72,7 +79,8 @@ bool has_matching_dates(const RequestRecord& record, const SpoolFileView& file,
                         (file_age < clocks.run_time - Duration(record.arrival_run_time_ns) ||
                          creation_time_ns > record.arrival_bound_ns.value_or(INT64_MAX));
   return !is_newer && time_ns >= request.since_ns.value_or(INT64_MIN) &&
-         (!request.until_ns || time_ns < *request.until_ns);
+         upload::estimate_recording_start(file.recording_start_ns, time_ns) <
+             request.get_until_ns().value_or(INT64_MAX);
 }
 
 bool is_match(const RequestRecord& record, const SpoolFileView& file, const Clocks& clocks) {
@@ -163,8 +171,11 @@ Expected<> RequestTable::set_requests(const upload::TruckDocument& document, con
   state_.list_version = document.id.version;
   for (RequestRecord& record : records) record.is_listed = false;
   for (const upload::FileRequest& request : list->requests) {
-    const auto record = std::ranges::find(records, request, &RequestRecord::request);
+    const auto record = std::ranges::find_if(records, [&](const RequestRecord& other) {
+      return is_same_request(other.request, request);
+    });
     if (record != records.end()) {
+      record->request = request;
       record->is_listed = true;
       continue;
     }

@@ -45,8 +45,23 @@ TEST_F(RequestTableTest, MatchesByPatternAndHalfOpenTimeRange) {
   ASSERT_TRUE(set_requests({{1, "front/*.mp4", Duration(10h).count(), Duration(11h).count()}}));
   EXPECT_TRUE(is_requested("front/a.mp4", 10h));
   EXPECT_FALSE(is_requested("front/a.mp4", 10h - 1ns));
-  EXPECT_FALSE(is_requested("front/a.mp4", 11h));
+  EXPECT_TRUE(is_requested("front/a.mp4", 11h + 15min - 1ns));
+  EXPECT_FALSE(is_requested("front/a.mp4", 11h + 15min));
   EXPECT_FALSE(is_requested("rear/a.mp4", 10h));
+}
+
+TEST_F(RequestTableTest, WidenedRequestSelectsByTheExactRangeAndKeepsItsProgress) {
+  upload::FileRequest request{1, "*", Duration(10h).count(), Duration(11h).count()};
+  request.widen_for_old_agents();
+  ASSERT_TRUE(set_requests({{1, "*", request.since_ns, request.until_ns}}));  // As 0.2 stores it.
+  SpoolFileView file{name_, name_, 1, Duration(12h).count()};
+  file.recording_start_ns = Duration(11h).count() - 1;
+  EXPECT_TRUE(table_.record_saved_file(file, clocks_));
+  ASSERT_TRUE(set_requests({request}));
+  EXPECT_THAT(table_.list_reports(), testing::ElementsAre(RequestReport{1, 1, 1, 1, false}));
+  EXPECT_TRUE(table_.is_requested(file, clocks_));
+  ++file.recording_start_ns;
+  EXPECT_FALSE(table_.is_requested(file, clocks_));
 }
 
 TEST_F(RequestTableTest, CoversOnlyFilesThatExistedAtItsArrival) {

@@ -34,6 +34,7 @@ struct SpoolFileView {
   // What a server has committed of the log, as it has confirmed since the last request arrived.
   // Empty if `size` is older than that request, or if the log is about to complete.
   std::optional<std::uint64_t> confirmed_size;
+  std::int64_t recording_start_ns = 0;  // From upload::find_recording_start().
 };
 
 using FileVisitor = std::function<void(const SpoolFileView& file)>;

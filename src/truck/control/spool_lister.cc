@@ -17,12 +17,20 @@ struct Candidate {
   std::uint64_t size = 0;
   std::int64_t modification_time_ns = 0;
   FileStatus status{};
+  std::uint32_t recording_seconds = 0;
 };
+
+std::uint32_t compute_recording_seconds(const SpoolFileView& file) {
+  if (file.recording_start_ns == 0) return 0;
+  return std::clamp<std::int64_t>(
+      Duration(file.modification_time_ns) / 1s - Duration(file.recording_start_ns) / 1s, 1,
+      UINT32_MAX);
+}
 
 upload::SpoolEntry make_entry(const Candidate& file) {
   constexpr std::array kStateNames{"queued", "uploading", "on_request", "open", "failed", "open"};
   return {*file.path, file.size, Duration(file.modification_time_ns) / 1s,
-          kStateNames.at(static_cast<std::size_t>(file.status))};
+          kStateNames.at(static_cast<std::size_t>(file.status)), file.recording_seconds};
 }
 
 void keep_first_candidates(std::vector<Candidate>& files, std::size_t count) {
@@ -40,7 +48,8 @@ Buffer encode_listing(const SpoolWalker& walker, std::uint64_t order_version) {
   std::uint64_t file_count = 0;
   walker([&](const SpoolFileView& file) {
     ++file_count;
-    files.push_back({&file.path, file.size, file.modification_time_ns, file.status});
+    files.push_back({&file.path, file.size, file.modification_time_ns, file.status,
+                     compute_recording_seconds(file)});
     if (files.size() == kMaxListedFileCount * 3 / 2)
       keep_first_candidates(files, kMaxListedFileCount);
   });

@@ -9,6 +9,8 @@ namespace haul::send {
 PipeSource::PipeSource(runtime::EventLoop& loop, std::string name)
     : loop_(loop), description_{.name = std::move(name), .is_single_pass = true} {
   SecureRandom().fill_bytes(description_.upload_id);
+  description_.recording_start_ns =
+      Duration(std::chrono::system_clock::now().time_since_epoch()).count();
 }
 
 Expected<> PipeSource::write(Bytes bytes) {

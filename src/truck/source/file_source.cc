@@ -4,6 +4,7 @@
 
 #include "truck/source/hashing_reader.h"
 #include "truck/source/posix_file.h"
+#include "upload/protocol/recording.h"
 
 namespace haul::upload {
 namespace {
@@ -95,9 +96,10 @@ struct HashedFile {
 class FileSource final : public CheckedFileSource {
  public:
   explicit FileSource(std::shared_ptr<HashedFile> file)
-      : CheckedFileSource(file->name,
-                          {file->stat.size, file->reader.get_end_state().compute_digest()},
-                          file->stat.modification_time_ns),
+      : CheckedFileSource(
+            file->name, {file->stat.size, file->reader.get_end_state().compute_digest()},
+            file->stat.modification_time_ns,
+            find_recording_start({file->stat.birth_time_ns, file->stat.modification_time_ns})),
         file_(std::move(file)) {}
 
   Expected<Bytes> read(std::uint64_t offset) override { return file_->reader.read(offset); }

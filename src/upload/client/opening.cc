@@ -53,7 +53,8 @@ void Opening::attach_connection(Connection& connection, const Upload& upload) {
                                 .known_committed_offset = upload.committed_offset,
                                 .seal = upload.get_sendable_seal(),
                                 .sends_unchecked_data = !is_content_addressed_ && !may_have_prefix_,
-                                .checks_order = upload.needs_order_check()});
+                                .checks_order = upload.needs_order_check(),
+                                .recording_start_ns = description.recording_start_ns});
 }
 
 void Opening::update_connections(TimePoint now, const ConnectionPool& pool, const Upload& upload) {

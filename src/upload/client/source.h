@@ -23,6 +23,7 @@ struct SourceDescription {
   VersionId upload_id{};
   std::uint64_t expected_size = 0;        // The source may grow beyond it.
   std::int64_t modification_time_ns = 0;  // Since 1970; 0 if unknown.
+  std::int64_t recording_start_ns = 0;    // Likewise; see find_recording_start().
   // The highest offset that a server reported for this id before the source was queued.
   std::uint64_t known_committed_offset = 0;
   // A server probably has a prefix, so no byte is sent before it has named the resume offset.
@@ -86,8 +87,10 @@ class Source {
 // server has under that id is a prefix of this content.
 class SealedSource : public Source {
  public:
-  SealedSource(std::string name, const Seal& seal, std::int64_t modification_time_ns = 0)
-      : description_{std::move(name), derive_upload_id(seal), seal.size, modification_time_ns},
+  SealedSource(std::string name, const Seal& seal, std::int64_t modification_time_ns = 0,
+               std::int64_t recording_start_ns = 0)
+      : description_{std::move(name), derive_upload_id(seal), seal.size, modification_time_ns,
+                     recording_start_ns},
         seal_(seal) {}
 
   [[nodiscard]] const SourceDescription& get_description() const override { return description_; }

@@ -3,9 +3,23 @@
 #include <algorithm>
 #include <utility>
 
+#include "upload/protocol/recording.h"
+
 namespace haul::upload {
 
 using namespace std::string_view_literals;
+
+void FileRequest::widen_for_old_agents() {
+  constexpr std::int64_t kMarginNs = kAssumedRecordingDuration.count();
+  exact_until_ns = until_ns;
+  if (until_ns) until_ns = std::min(*until_ns, INT64_MAX - kMarginNs) + kMarginNs;
+}
+
+std::int64_t SpoolEntry::estimate_start_unix_seconds() const {
+  const std::int64_t duration_seconds =
+      recording_seconds != 0 ? recording_seconds : kAssumedRecordingDuration / 1s;
+  return std::max(modification_unix_seconds, duration_seconds) - duration_seconds;
+}
 
 bool supersedes_version(const DocumentVersion& document, std::uint64_t held_version) {
   return document.kind == DocumentKind::kRequests ? document.version != held_version

@@ -74,10 +74,19 @@ using TruckDocumentPtr = std::shared_ptr<const TruckDocument>;
 struct FileRequest {
   std::uint64_t id = 0;
   std::string pattern;  // As a rule's, relative to the spool.
-  // Of the modification time, since 1970. The upper bound is exclusive.
+  // Since 1970. They select the recordings that overlap them; the upper bound is exclusive.
   std::optional<std::int64_t> since_ns;
   std::optional<std::int64_t> until_ns;
-  HAUL_FIELDS(id, pattern, since_ns, until_ns)
+  std::optional<std::int64_t> exact_until_ns;  // See widen_for_old_agents().
+
+  // Agents of release 0.2 compare `until_ns` with the end of a recording. This raises it by
+  // kAssumedRecordingDuration, and keeps the operator's value in a field that they skip.
+  void widen_for_old_agents();
+  [[nodiscard]] std::optional<std::int64_t> get_until_ns() const {
+    return exact_until_ns ? exact_until_ns : until_ns;
+  }
+
+  HAUL_FIELDS(id, pattern, since_ns, until_ns, exact_until_ns)
   bool operator==(const FileRequest&) const = default;
 };
 
@@ -92,8 +101,12 @@ struct SpoolEntry {
   std::string name;
   std::uint64_t size = 0;
   std::int64_t modification_unix_seconds = 0;
-  std::string state;  // "queued", "uploading", "on_request", "open" or "failed".
-  HAUL_FIELDS(name, size, modification_unix_seconds, state)
+  std::string state;                    // "queued", "uploading", "on_request", "open" or "failed".
+  std::uint32_t recording_seconds = 0;  // Before the modification time; 0 if unknown.
+
+  [[nodiscard]] std::int64_t estimate_start_unix_seconds() const;
+
+  HAUL_FIELDS(name, size, modification_unix_seconds, state, recording_seconds)
   bool operator==(const SpoolEntry&) const = default;
 };
 

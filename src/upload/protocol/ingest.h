@@ -41,6 +41,7 @@ struct OpenRequest {
   // Asks for OpenedReply::outranking_epoch. With an expected_size of 0, that reply also follows the
   // commit of the attempt.
   bool checks_order = false;
+  std::int64_t recording_start_ns = 0;  // See estimate_recording_start().
 };
 
 // A writer's appends are one content. They may precede OpenedReply if they start at offset 0. If

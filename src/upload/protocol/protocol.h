@@ -78,10 +78,11 @@ struct Open {
   // Data may precede the truck's check of Opened::resume_state, and another process may have sent
   // other bytes under this id. The server then refuses to skip any byte.
   bool sends_unchecked_data = false;
-  bool checks_order = false;  // See ingest::OpenRequest.
+  bool checks_order = false;            // See ingest::OpenRequest.
+  std::int64_t recording_start_ns = 0;  // Since 1970; 0 if unknown.
   HAUL_FIELDS(handle, name, upload_id, ordinal, should_reserve, priority, expected_size,
               modification_time_ns, known_committed_offset, seal, sends_unchecked_data,
-              checks_order)
+              checks_order, recording_start_ns)
 };
 
 struct AssignOrdinal {

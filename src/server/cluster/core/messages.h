@@ -73,7 +73,9 @@ struct WriteOpening {
   std::optional<Sha256Digest> expected_sha256;
   std::int64_t modification_time_ns = 0;
   bool checks_order = false;
-  HAUL_FIELDS(key, ordinal, expected_size, expected_sha256, modification_time_ns, checks_order)
+  std::int64_t recording_start_ns = 0;
+  HAUL_FIELDS(key, ordinal, expected_size, expected_sha256, modification_time_ns, checks_order,
+              recording_start_ns)
 };
 
 struct WriteSeal {

@@ -85,7 +85,8 @@ ReplicaWriter::ReplicaWriter(Services& services, ServerId entry_server, Operatio
       attempt_state_{.latest_attempt = {opening.ordinal},
                      .expected_size = opening.expected_size,
                      .expected_sha256 = opening.expected_sha256,
-                     .modification_time_ns = opening.modification_time_ns},
+                     .modification_time_ns = opening.modification_time_ns,
+                     .recording_start_ns = opening.recording_start_ns},
       checks_order_(opening.checks_order),
       record_{opening.key} {}
 

@@ -47,6 +47,7 @@ struct Rule {
   bool follows = false;        // The upload starts while the file is still written.
   bool is_expendable = false;  // The file may be deleted unsaved when the spool is short of space.
   bool is_on_request = false;  // The file stays in the spool until a request matches it.
+  std::optional<Duration> segment_duration;  // Of the recording in each file.
 };
 
 struct RuleSet {

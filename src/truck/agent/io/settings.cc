@@ -59,6 +59,8 @@ void read_rules(config::Table root, RuleSet& rules) {
       table.report_error("on_request",
                          "excludes follow and deadline, which upload without a request");
     }
+    if (table.has_key("segment_duration"))
+      table.read("segment_duration", rule.segment_duration.emplace(), 1s);
     table.read("expendable", rule.is_expendable);
     table.read("settle_time", rule.settle_time, kMinSettleTime);
   }

@@ -3,6 +3,7 @@
 #include <utility>
 
 #include "truck/agent/core/file_version.h"
+#include "upload/protocol/recording.h"
 
 namespace haul::agent {
 namespace {
@@ -17,6 +18,11 @@ std::uint64_t count_unsaved_bytes(const Backlog::Entry& entry) {
 
 // A file is read only once if its stat has lasted for a timestamp granularity before the first
 // read. An urgent file does not wait for a coarse one.
+std::int64_t QueuedFile::find_recording_start_ns() const {
+  return upload::find_recording_start(
+      {stat.birth_time_ns, stat.modification_time_ns, rule->segment_duration, rule->follows});
+}
+
 TimePoint compute_ready_time(const QueuedFile& file) {
   const Duration granularity =
       std::min(get_timestamp_granularity(file.stat), file.settle_time + kFineGranularity);

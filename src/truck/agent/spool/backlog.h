@@ -35,6 +35,8 @@ struct QueuedFile {
             now < deadline ? rule->upload_class.link_policy : LinkPolicy::kAny};
   }
   [[nodiscard]] bool is_bulk() const { return stat.size > kBulkFileSize; }
+  // Since 1970; 0 if unknown.
+  [[nodiscard]] std::int64_t find_recording_start_ns() const;
 };
 
 // When the file has settled.

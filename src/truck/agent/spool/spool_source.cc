@@ -120,13 +120,14 @@ void SpoolSource::advance() {
   if (!is_syncing_ && !unconfirmed_state_ && !needs_verification_) update_record();
 }
 
-void SpoolSource::prepare_upload(upload::Rank rank) {
+void SpoolSource::prepare_upload(upload::Rank rank, std::int64_t recording_start_ns) {
   const FileRecord& record = get_record();
   ordinal_ = get_synced_ordinal();
   description_ = {.name = record.name,
                   .upload_id = record.upload_id.value(),
                   .expected_size = condition_.version.stat.size,
                   .modification_time_ns = condition_.version.stat.modification_time_ns,
+                  .recording_start_ns = recording_start_ns,
                   .known_committed_offset = committed_offset_,
                   .is_resumed = std::exchange(was_offered_, true),
                   .supplies_ordinal = true,

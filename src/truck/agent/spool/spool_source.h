@@ -50,7 +50,7 @@ class SpoolSource final : public upload::Source {
   // Call it when InstanceTable reports a change.
   void advance();
   // Call it before each Client::enqueue_upload().
-  void prepare_upload(upload::Rank rank);
+  void prepare_upload(upload::Rank rank, std::int64_t recording_start_ns);
   // The source no longer uses its record or its change handler, even if a client still holds it.
   void detach();
 

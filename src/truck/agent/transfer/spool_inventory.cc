@@ -22,7 +22,10 @@ SpoolFileView make_view(const std::string& path, const std::string& name, const 
           file.is_requested,
           file.failure_count >= kMaxRequestedFailureCount,
           file.is_temporary,
-          file.stat.inode};
+          file.stat.inode,
+          /*log_number=*/std::nullopt,
+          /*confirmed_size=*/std::nullopt,
+          file.find_recording_start_ns()};
 }
 
 std::optional<std::uint64_t> find_log_number(const InstanceTable& instances,

@@ -318,7 +318,7 @@ void Transfer::update_upload(PolicyClient* policy_client) {
       is_backing_off())
     return;
   policy_client_ = policy_client;
-  source_->prepare_upload(get_rank());
+  source_->prepare_upload(get_rank(), file_.find_recording_start_ns());
   policy_client->start_upload(source_, file_.get_class(context_.now).priority,
                               std::bind_front(&Transfer::handle_event, this));
 }

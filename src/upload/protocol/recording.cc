@@ -1,0 +1,43 @@
+#include "upload/protocol/recording.h"
+
+#include <algorithm>
+
+namespace haul::upload {
+namespace {
+
+// A file that was written faster was copied or converted, so its birth time is not the start.
+constexpr Duration kMinWriteDuration = 1s;
+// A date before 2001 comes from a clock that had not been set.
+constexpr std::int64_t kMinSetClockTimeNs = 978'307'200'000'000'000;
+
+std::int64_t subtract_saturating(std::int64_t time_ns, Duration duration) {
+  return std::max(time_ns, INT64_MIN + duration.count()) - duration.count();
+}
+
+bool has_plausible_birth_time(const RecordingHints& hints) {
+  return hints.birth_time_ns != 0 &&
+         (hints.birth_time_ns < kMinSetClockTimeNs) ==
+             (hints.modification_time_ns < kMinSetClockTimeNs) &&
+         hints.birth_time_ns <= subtract_saturating(hints.modification_time_ns,
+                                                    hints.is_growing ? 0s : kMinWriteDuration);
+}
+
+}  // namespace
+
+std::int64_t find_recording_start(const RecordingHints& hints) {
+  const bool has_birth_time = has_plausible_birth_time(hints);
+  if (!hints.segment_duration) return has_birth_time ? hints.birth_time_ns : 0;
+  const Duration duration = *hints.segment_duration;
+  const std::int64_t start_ns = subtract_saturating(hints.modification_time_ns, duration);
+  // A segment ends at a key frame, so it may be longer. A reused file has a far earlier birth time.
+  const bool is_longer = has_birth_time && hints.birth_time_ns < start_ns &&
+                         hints.birth_time_ns >= subtract_saturating(start_ns, duration);
+  return is_longer ? hints.birth_time_ns : start_ns;
+}
+
+std::int64_t estimate_recording_start(std::int64_t start_ns, std::int64_t end_ns) {
+  if (end_ns == 0 || (start_ns != 0 && start_ns <= end_ns)) return start_ns;
+  return subtract_saturating(end_ns, kAssumedRecordingDuration);
+}
+
+}  // namespace haul::upload

@@ -1,0 +1,28 @@
+// When a file was recorded: from its start to its modification time. Times are since 1970.
+#pragma once
+
+#include <cstdint>
+#include <optional>
+
+#include "base/time.h"
+
+namespace haul::upload {
+
+// Of a recording whose start is unknown. See journal/time-ranges.md.
+inline constexpr Duration kAssumedRecordingDuration = 15min;
+
+struct RecordingHints {
+  std::int64_t birth_time_ns = 0;  // 0 if unknown.
+  std::int64_t modification_time_ns = 0;
+  std::optional<Duration> segment_duration;
+  bool is_growing = false;  // The file is read while its writer appends to it.
+};
+
+// Returns 0 if the hints do not show the start.
+std::int64_t find_recording_start(const RecordingHints& hints);
+
+// Returns `start_ns` unless it is 0 or after `end_ns`, and otherwise the start of a recording of
+// kAssumedRecordingDuration. Returns 0 if both are 0.
+std::int64_t estimate_recording_start(std::int64_t start_ns, std::int64_t end_ns);
+
+}  // namespace haul::upload

@@ -1,0 +1,73 @@
+"""`--since` and `--until` select every file whose recording overlaps the range."""
+
+import json
+import os
+from datetime import datetime
+
+import pytest
+
+from harness import wait_until
+from harness.agents import Agent
+from harness.releases import get_released_binary
+from harness.uploads import open_route
+
+ON_REQUEST_RULE = '[[rule]]\npattern = "*.mp4"\non_request = true\n'
+INSIDE_1403 = ["--since", "2026-03-01T14:03:10Z", "--until", "2026-03-01T14:03:40Z"]
+
+
+def add_segments(agent):
+    """Each lasts a minute. Its birth time is after its modification time, as that of a copy is."""
+    for minute in (2, 3, 4, 30):
+        end_time = datetime.fromisoformat(f"2026-03-01T14:{minute + 1:02}Z").timestamp()
+        os.utime(agent.add_file(f"14{minute:02}.mp4", 100), (end_time, end_time))
+
+
+def list_names(agent, *arguments):
+    result = agent.route.server.run_admin("list", "--truck", "truck-1", "--json", *arguments)
+    return [json.loads(line)["name"] for line in result.stdout.splitlines()]
+
+
+def request_files(agent, *arguments):
+    result = agent.route.server.run_admin("request", "--truck", "truck-1", "--wait", *arguments,
+                                          "*.mp4")
+    assert result.returncode == 0, result.stderr
+
+
+def check_selection(agent, time_range, expected_names):
+    wait_until(lambda: list_names(agent, "--on-truck"), "a listing")
+    assert list_names(agent, "--on-truck", *time_range) == expected_names
+    request_files(agent, *time_range)
+    assert list_names(agent) == expected_names
+    request_files(agent)
+    assert list_names(agent, *time_range) == expected_names
+
+
+@pytest.mark.parametrize("setting, expected_names", [
+    ('segment_duration = "60s"\n', ["1403.mp4"]), ("", ["1403.mp4", "1404.mp4"])])
+def test_range_inside_a_segment_without_a_birth_time(testbed, setting, expected_names):
+    agent = Agent(open_route(testbed), ON_REQUEST_RULE + setting)
+    add_segments(agent)
+    agent.start()
+    check_selection(agent, INSIDE_1403, expected_names)
+
+
+def test_recording_starts_at_its_birth_time(testbed):
+    agent = Agent(open_route(testbed), ON_REQUEST_RULE)
+    path = agent.add_file("long.mp4", 100)
+    birth_time = int(path.stat().st_ctime)
+    os.utime(path, (birth_time + 7200,) * 2)
+    agent.add_file("old.mp4", 100, age_s=7200)
+    agent.start()
+    check_selection(agent, ["--since", birth_time + 60, "--until", birth_time + 120], ["long.mp4"])
+    assert list_names(agent, "--since", birth_time - 300, "--until", birth_time - 240) == []
+
+
+def test_server_widens_the_request_of_a_released_agent(testbed):
+    agent = Agent(open_route(testbed), ON_REQUEST_RULE)
+    add_segments(agent)
+    current_binary, testbed.binary = testbed.binary, get_released_binary("0.2.1")
+    agent.start()
+    testbed.binary = current_binary
+    check_selection(agent, INSIDE_1403, ["1403.mp4", "1404.mp4"])
+    result = agent.route.server.run_admin("fleet requests", "--json")
+    assert json.loads(result.stdout.splitlines()[0])["until"] == INSIDE_1403[-1]
