@@ -166,7 +166,8 @@ def test_names_the_minimum_kernel(testbed):
 
 
 @pytest.mark.parametrize("pattern, exit_code", [
-    ("keep/", 0), ("/keep", 0), ("./keep/*", 0), ("SPOOL/keep/*", 2), ("*.{db,cfg}", 2)])
+    ("keep/", 0), ("/keep", 0), ("./keep/*", 0), ("SPOOL/keep/*", 2), ("*.{db,cfg}", 0),
+    ("*.@(db|cfg)", 2)])
 def test_ignore_pattern_protects_its_file_or_is_refused(testbed, pattern, exit_code):
     agent = Agent(open_route(testbed))
     pattern = pattern.replace("SPOOL", str(agent.spool))
@@ -354,3 +355,27 @@ def test_once_fails_when_open_files_fill_the_file_limit(testbed):
         assert agent.start("--once").wait() == 75, agent.process.describe()
     assert "files beyond max_files=1 are left" in agent.process.read_stderr()
     assert agent.list_files() == {"first", "second"}
+
+
+@pytest.mark.parametrize("pattern", ["./video/*", "**/video/*", "*.{mp4,mkv}", "/video/", "video"])
+def test_rules_and_requests_take_the_same_patterns(testbed, pattern):
+    agent = Agent(open_route(testbed), f'rule = [{{pattern = "{pattern}", on_request = true}}]\n')
+    for name in ("video/clip.mp4", "notes.txt"):
+        agent.add_file(name, 100)
+    assert agent.start("--once").wait() == 0, agent.process.describe()
+    assert agent.list_files() == {"video/clip.mp4"}
+    agent.start()
+    result = agent.route.server.run_admin("request", "--truck", "truck-1", "--wait",
+                                          pattern.lstrip("/"))
+    assert result.returncode == 0, result.stderr
+    assert agent.fetch_stored_hashes() == agent.hashes
+
+
+@pytest.mark.parametrize("pattern, expected_error", [
+    ("SPOOL/video/*", "must be relative"), ("!*.log", "negates"), ("*.mp4,*.mkv", "is a list")])
+def test_rule_pattern_that_would_match_nothing_is_refused(testbed, pattern, expected_error):
+    agent = Agent(open_route(testbed))
+    pattern = pattern.replace("SPOOL", str(agent.spool))
+    agent.config_path.write_text(f'rule = [{{pattern = "{pattern}", on_request = true}}]\n')
+    assert agent.start("--once").wait() == 2
+    assert pattern in agent.process.read_stderr() and expected_error in agent.process.read_stderr()

@@ -121,7 +121,7 @@ def test_a_single_server_denies_no_order_of_a_damaged_file(testbed):
 
 def test_invalid_orders_are_refused_and_not_stored(testbed, server):
     for arguments in (["../state/*"], ["/etc/passwd"], ["a/../../b"], [""], ["x" * 1025],
-                      ["./a"], ["camera/"], ["*", "--since", "14:02"],
+                      ["a/./b"], ["*.mp4,*.mkv"], ["*", "--since", "14:02"],
                       ["*", "--since", "2027-01-08", "--until", "2027-01-08"]):
         assert server.run_admin("request", "--truck", "truck-1", *arguments).returncode == 2
     assert server.run_admin("request", "--truck", "", "*").returncode == 2

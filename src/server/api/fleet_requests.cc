@@ -55,11 +55,10 @@ Expected<RequestRecord> parse_new_request(QueryParameters parameters) {
   reader.read_optional("since", request.since_ns, parse_nanoseconds);
   reader.read_optional("until", request.until_ns, parse_nanoseconds);
   HAUL_TRY(reader.finish_reading());
-  HAUL_TRY(upload::validate_request_pattern(request.pattern));
   if (request.until_ns && request.since_ns >= request.until_ns) {
     return make_error(ErrorCause::kInvalidArgument, "since must be earlier than until");
   }
-  request.widen_for_old_agents();
+  HAUL_TRY(request.widen_for_old_agents());
   return record;
 }
 

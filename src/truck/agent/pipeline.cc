@@ -187,7 +187,7 @@ QueuedFile Pipeline::make_queued_file(const std::string& path, const FileStat& s
                                       const Rule& rule) const {
   const bool is_temporary =
       std::ranges::any_of(context_.config.spool.temporary_patterns,
-                          [&](const auto& pattern) { return matches_pattern(pattern, path); });
+                          [&](const auto& pattern) { return pattern.matches_file(path); });
   QueuedFile file{
       .stat = stat,
       .rule = &rule,

@@ -36,18 +36,6 @@ struct UnsavedFiles {
   }
 };
 
-// A name from a listing matches itself, unless it has the backslash of a pattern that is escaped.
-bool matches_request(const std::string& pattern, const std::string& name) {
-  return (pattern == name && pattern.find('\\') == std::string::npos) ||
-         matches_pattern(pattern, name);
-}
-
-bool may_match_below(std::string_view pattern, std::string_view directory) {
-  const std::string_view prefix = pattern.substr(0, pattern.find_first_of("*?[\\"));
-  return pattern.find('/') == std::string_view::npos || prefix.starts_with(directory) ||
-         (prefix != pattern && directory.starts_with(prefix));
-}
-
 // Compares only the fields that release 0.2 stores too.
 bool is_same_request(const upload::FileRequest& left, const upload::FileRequest& right) {
   return std::tie(left.id, left.pattern, left.since_ns, left.until_ns) ==
@@ -83,15 +71,21 @@ bool has_matching_dates(const RequestRecord& record, const SpoolFileView& file,
              request.get_until_ns().value_or(INT64_MAX);
 }
 
+// A name from a listing matches itself, unless it has the backslash of a pattern that is escaped.
+bool matches_request(const RequestRecord& record, const std::string& name) {
+  const std::string& text = record.request.get_pattern();
+  return (text == name && text.find('\\') == std::string::npos) ||
+         record.get_pattern().matches_file(name);
+}
+
 bool is_match(const RequestRecord& record, const SpoolFileView& file, const Clocks& clocks) {
   if (file.log_number &&
       std::ranges::binary_search(record.logs, *file.log_number, {}, &SelectedLog::number))
     return true;
   if (std::ranges::count(record.truncated_files, get_identity(file)) > 0) return false;
-  const std::string& pattern = record.request.pattern;
   return (has_matching_dates(record, file, clocks) || has_open_file(record, file)) &&
-         (matches_request(pattern, file.path) ||
-          (file.name != file.path && matches_request(pattern, file.name)));
+         (matches_request(record, file.path) ||
+          (file.name != file.path && matches_request(record, file.name)));
 }
 
 SelectedLog* find_log(RequestRecord& record, std::uint64_t number, const FileIdentity& file) {
@@ -157,6 +151,13 @@ void count_missing_logs(RequestRecord& record, const std::set<std::uint64_t>& tr
 
 }  // namespace
 
+const PathPattern& RequestRecord::get_pattern() const {
+  PathPattern& pattern = pattern_cache.pattern;
+  if (const std::string& text = request.get_pattern(); pattern.get_text() != text)
+    pattern = PathPattern::parse(text).value_or(PathPattern());
+  return pattern;
+}
+
 Expected<> RequestTable::set_requests(const upload::TruckDocument& document, const Clocks& clocks) {
   const auto list = decode_tagged<upload::RequestList>(Bytes(document.content));
   if (!list || list->requests.size() > upload::kMaxOpenRequestCount) {
@@ -179,7 +180,7 @@ Expected<> RequestTable::set_requests(const upload::TruckDocument& document, con
       record->is_listed = true;
       continue;
     }
-    spdlog::info("received the request id={:016x} pattern={:?}", request.id, request.pattern);
+    spdlog::info("received the request id={:016x} pattern={:?}", request.id, request.get_pattern());
     records.push_back({.request = request,
                        .arrival_system_time_ns = clocks.system_time.count(),
                        .arrival_run_time_ns = clocks.run_time.count(),
@@ -256,8 +257,8 @@ bool RequestTable::update_progress(const SpoolWalker& walker, bool is_complete,
     record.truncated_files.clear();
     has_ended = record.is_done = true;
     record.saved_file_count += files.caught_up_count;
-    if (std::ranges::any_of(unread_directories,
-                            std::bind_front(may_match_below, record.request.pattern))) {
+    if (std::ranges::any_of(unread_directories, std::bind_front(&PathPattern::may_match_below,
+                                                                &record.get_pattern()))) {
       ++record.matched_file_count;
     }
     spdlog::info("finished the request id={:016x} matched_file_count={} saved_file_count={}",

@@ -3,6 +3,7 @@
 
 #include <set>
 
+#include "base/path_pattern.h"
 #include "base/time.h"
 #include "truck/control/spool_file.h"
 #include "upload/protocol/truck_report.h"
@@ -36,6 +37,13 @@ struct SelectedLog {
   bool operator==(const SelectedLog&) const = default;
 };
 
+// Neither stored nor compared.
+struct PatternCache {
+  PathPattern pattern;
+
+  bool operator==(const PatternCache& /*other*/) const { return true; }
+};
+
 struct RequestRecord {
   upload::FileRequest request;
   std::int64_t arrival_system_time_ns = 0;
@@ -56,7 +64,10 @@ struct RequestRecord {
   std::uint64_t lost_log_count = 0;
   // These were truncated after the arrival, so only those of their logs match that are in `logs`.
   std::vector<FileIdentity> truncated_files;
+  mutable PatternCache pattern_cache;
 
+  // Matches nothing if the request is from release 0.2, and its pattern is now refused.
+  [[nodiscard]] const PathPattern& get_pattern() const;
   [[nodiscard]] bool is_open() const { return is_listed && !is_done; }
 
   HAUL_FIELDS(request, arrival_system_time_ns, arrival_run_time_ns, is_listed, is_done,

@@ -52,7 +52,7 @@ TEST_F(RequestTableTest, MatchesByPatternAndHalfOpenTimeRange) {
 
 TEST_F(RequestTableTest, WidenedRequestSelectsByTheExactRangeAndKeepsItsProgress) {
   upload::FileRequest request{1, "*", Duration(10h).count(), Duration(11h).count()};
-  request.widen_for_old_agents();
+  ASSERT_TRUE(request.widen_for_old_agents());
   ASSERT_TRUE(set_requests({{1, "*", request.since_ns, request.until_ns}}));  // As 0.2 stores it.
   SpoolFileView file{name_, name_, 1, Duration(12h).count()};
   file.recording_start_ns = Duration(11h).count() - 1;
@@ -62,6 +62,15 @@ TEST_F(RequestTableTest, WidenedRequestSelectsByTheExactRangeAndKeepsItsProgress
   EXPECT_TRUE(table_.is_requested(file, clocks_));
   ++file.recording_start_ns;
   EXPECT_FALSE(table_.is_requested(file, clocks_));
+}
+
+TEST_F(RequestTableTest, WidenedRequestSelectsByTheExactPattern) {
+  upload::FileRequest request{1, "./video/*.{mp4,mkv}"};
+  ASSERT_TRUE(request.widen_for_old_agents());
+  EXPECT_EQ(request.pattern, "video/*.m[pk][4v]");
+  ASSERT_TRUE(set_requests({request}));
+  EXPECT_TRUE(is_requested("video/a.mkv", 1h));
+  EXPECT_FALSE(is_requested("video/a.mpv", 1h));
 }
 
 TEST_F(RequestTableTest, CoversOnlyFilesThatExistedAtItsArrival) {

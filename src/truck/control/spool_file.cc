@@ -1,7 +1,5 @@
 #include "truck/control/spool_file.h"
 
-#include <fnmatch.h>
-
 namespace haul::control {
 
 SpoolSummary summarize_spool(const SpoolWalker& walker) {
@@ -21,13 +19,6 @@ SpoolSummary summarize_spool(const SpoolWalker& walker) {
     }
   });
   return summary;
-}
-
-bool matches_pattern(const std::string& pattern, const std::string& name) {
-  const std::size_t slash_index = name.rfind('/');
-  const bool skips_directories =
-      pattern.find('/') == std::string::npos && slash_index != std::string::npos;
-  return ::fnmatch(pattern.c_str(), &name[skips_directories ? slash_index + 1 : 0], 0) == 0;
 }
 
 }  // namespace haul::control

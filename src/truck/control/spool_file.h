@@ -49,8 +49,4 @@ struct SpoolSummary {
 
 SpoolSummary summarize_spool(const SpoolWalker& walker);
 
-// A shell pattern. Without a slash it applies to the base name; with one, to the whole of `name`,
-// where * also matches slashes.
-bool matches_pattern(const std::string& pattern, const std::string& name);
-
 }  // namespace haul::control

@@ -3,16 +3,25 @@
 #include <algorithm>
 #include <utility>
 
+#include "base/path_pattern.h"
 #include "upload/protocol/recording.h"
 
 namespace haul::upload {
 
 using namespace std::string_view_literals;
 
-void FileRequest::widen_for_old_agents() {
+Expected<> FileRequest::widen_for_old_agents() {
+  // The servers do not know the truck's spool_dir, so they could not detect an absolute path.
+  if (pattern.starts_with('/') || pattern.size() > kMaxRequestPatternSize)
+    return validate_request_pattern(pattern);
+  const Expected<PathPattern> parsed_pattern = PathPattern::parse(pattern);
+  HAUL_TRY(parsed_pattern);
+  if (std::string glob = parsed_pattern->make_covering_glob(); glob != pattern)
+    exact_pattern = std::exchange(pattern, std::move(glob));
   constexpr std::int64_t kMarginNs = kAssumedRecordingDuration.count();
   exact_until_ns = until_ns;
   if (until_ns) until_ns = std::min(*until_ns, INT64_MAX - kMarginNs) + kMarginNs;
+  return validate_request_pattern(pattern);
 }
 
 std::int64_t SpoolEntry::estimate_start_unix_seconds() const {

@@ -77,16 +77,22 @@ struct FileRequest {
   // Since 1970. They select the recordings that overlap them; the upper bound is exclusive.
   std::optional<std::int64_t> since_ns;
   std::optional<std::int64_t> until_ns;
-  std::optional<std::int64_t> exact_until_ns;  // See widen_for_old_agents().
+  // See widen_for_old_agents().
+  std::optional<std::int64_t> exact_until_ns;
+  std::optional<std::string> exact_pattern;
 
-  // Agents of release 0.2 compare `until_ns` with the end of a recording. This raises it by
-  // kAssumedRecordingDuration, and keeps the operator's value in a field that they skip.
-  void widen_for_old_agents();
+  // Agents of release 0.2 compare `until_ns` with the end of a recording, and do not expand
+  // `pattern`. This widens both, and keeps the operator's values in fields that they skip. Fails
+  // with kInvalidArgument for an invalid pattern.
+  Expected<> widen_for_old_agents();
+  [[nodiscard]] const std::string& get_pattern() const {
+    return exact_pattern ? *exact_pattern : pattern;
+  }
   [[nodiscard]] std::optional<std::int64_t> get_until_ns() const {
     return exact_until_ns ? exact_until_ns : until_ns;
   }
 
-  HAUL_FIELDS(id, pattern, since_ns, until_ns, exact_until_ns)
+  HAUL_FIELDS(id, pattern, since_ns, until_ns, exact_until_ns, exact_pattern)
   bool operator==(const FileRequest&) const = default;
 };
 
@@ -120,7 +126,8 @@ struct SpoolListing {
 // True if a truck that holds `held_version` of the same kind needs `document`.
 bool supersedes_version(const DocumentVersion& document, std::uint64_t held_version);
 
-// Refuses an empty, overlong or absolute pattern, and one with a NUL or a ".." component.
+// For FileRequest::pattern. Refuses an empty, overlong or absolute pattern, and one with a NUL or a
+// ".." component.
 Expected<> validate_request_pattern(const std::string& pattern);
 
 std::vector<DocumentPart> split_document(const TruckDocument& document);

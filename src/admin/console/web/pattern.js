@@ -5,7 +5,7 @@ const MAX_PATTERN_SIZE = 1024;
 const HEAD_SIZE = 200;
 const TAIL_SIZE = 300;
 const [SLASH, ASTERISK, BACKSLASH, OPENING_BRACKET, CLOSING_BRACKET] = ["2f", "2a", "5c", "5b", "5d"];
-const SPECIAL_BYTES = [ASTERISK, "3f", OPENING_BRACKET, BACKSLASH];
+const SPECIAL_BYTES = Array.from("*?[\\{(!^$~", (character) => character.charCodeAt(0).toString(16));
 
 export const getNameHex = (file) => file.name_hex
   || Array.from(new TextEncoder().encode(file.name), (byte) => byte.toString(16).padStart(2, "0")).join("");

@@ -18,7 +18,7 @@ struct SpoolPolicy {
   RuleSet rules;
   IgnoreList ignore_list;
   // A file with such a name counts as finished only after kLongSettleTime.
-  std::vector<std::string> temporary_patterns{"*.tmp", "*.part"};
+  std::vector<PathPattern> temporary_patterns{"*.tmp", "*.part"};
   Duration rescan_interval = 60s;
   std::size_t max_file_count = kMaxBacklogFileCount;
   bool detects_writers = true;

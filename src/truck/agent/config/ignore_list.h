@@ -4,7 +4,7 @@
 #include <string>
 #include <vector>
 
-#include "base/error.h"
+#include "base/path_pattern.h"
 
 namespace haul::agent {
 
@@ -16,14 +16,12 @@ class IgnoreList {
   [[nodiscard]] bool is_ignored(const std::string& path, bool is_directory) const;
 
  private:
-  struct Pattern {
-    std::vector<std::string> alternatives;  // With and without each "**/".
-    bool is_anchored = false;               // Applies to the path instead of the base name.
+  struct Entry {
+    PathPattern pattern;
     bool is_negated = false;
-    bool needs_directory = false;
   };
 
-  std::vector<Pattern> patterns_;
+  std::vector<Entry> entries_;
 };
 
 }  // namespace haul::agent

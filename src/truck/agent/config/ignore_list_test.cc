@@ -22,7 +22,7 @@ bool is_file_ignored(const IgnoreList& list, const std::string& path) {
 TEST(IgnoreListTest, AcceptsTheFormsOfGitignore) {
   for (const std::string pattern :
        {"keep", "keep/", "keep/*", "keep/**", "/keep", "/keep/", "./keep", "./keep/*", "**/keep",
-        "keep/**/*.db", "**/*.db", "*.db \r"}) {
+        "keep/**/*.db", "**/*.db", "*.db \r", "*.{db,cfg}"}) {
     EXPECT_TRUE(is_file_ignored(make_list({pattern}), "keep/recorder.db")) << pattern;
     EXPECT_FALSE(is_file_ignored(make_list({pattern}), "keeper/engine.log")) << pattern;
   }
@@ -42,7 +42,7 @@ TEST(IgnoreListTest, LastMatchingPatternDecides) {
 }
 
 TEST(IgnoreListTest, RefusesAPatternThatWouldMatchNothing) {
-  for (const std::string pattern : {"", "/", "!", "*.{db,cfg}", "../keep", "a//b", "a/./b"}) {
+  for (const std::string pattern : {"", "/", "!", "*.@(db|cfg)", "../keep", "a//b", "a/./b"}) {
     EXPECT_FALSE(IgnoreList().add_pattern(pattern)) << pattern;
   }
   EXPECT_TRUE(is_file_ignored(make_list({"\\{a,b}"}), "{a,b}"));

@@ -7,13 +7,12 @@
 #include <string_view>
 #include <vector>
 
+#include "base/path_pattern.h"
 #include "base/time.h"
-#include "truck/control/spool_file.h"
 #include "upload/client/link_policy.h"
 
 namespace haul::agent {
 
-using control::matches_pattern;
 using upload::LinkPolicy;
 // This priority may use the reserve of each quota.
 using upload::kMaxPriority;
@@ -38,7 +37,7 @@ inline constexpr Duration kUrgentSettleTime = 250ms;
 inline constexpr Duration kLongSettleTime = 1h;
 
 struct Rule {
-  std::string pattern;
+  PathPattern pattern;
   UploadClass upload_class;
   // The age of a file at which its link policy becomes LinkPolicy::kAny.
   std::optional<Duration> deadline;

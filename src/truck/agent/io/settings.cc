@@ -42,9 +42,12 @@ void read_rules(config::Table root, RuleSet& rules) {
   for (config::Table table : tables) {
     Rule& rule = rules.rules.emplace_back();
     table.require_key("pattern");
-    table.read("pattern", rule.pattern);
-    if (rule.pattern.starts_with('/') || rule.pattern.ends_with('/')) {
-      table.report_error("pattern", "matches no file; expected a form such as \"incidents/*\"");
+    std::string text;
+    table.read("pattern", text);
+    if (Expected<PathPattern> pattern = PathPattern::parse(text)) {
+      rule.pattern = std::move(*pattern);
+    } else if (table.has_key("pattern")) {
+      table.report_error("pattern", pattern.error().message);
     }
     table.read("priority", rule.upload_class.priority, 0, kMaxPriority);
     read_link_policy(table, rule);
@@ -123,17 +126,18 @@ bool is_inside(const std::filesystem::path& path, const std::filesystem::path& d
   return !relative_path.empty() && *relative_path.begin() != "..";
 }
 
-// A leading slash stands for the spool, so an absolute path would protect nothing.
-Expected<> check_ignore_patterns(const Settings& settings) {
+// A leading slash stands for the spool, so an absolute path would match nothing.
+Expected<> check_absolute_patterns(const Settings& settings) {
   const std::filesystem::path& spool = settings.startup.spool_directory;
-  for (const std::string& pattern : settings.ignore_patterns) {
+  std::vector<std::string> patterns = settings.ignore_patterns;
+  for (const Rule& rule : settings.spool.rules.rules) patterns.push_back(rule.pattern.get_text());
+  for (const std::string& pattern : patterns) {
     if (spool.empty() || !pattern.starts_with('/') ||
         !is_inside(pattern, std::filesystem::absolute(spool))) {
       continue;
     }
     return make_error(ErrorCause::kInvalidArgument,
-                      "the pattern {:?} of spool.ignore must be relative to the spool directory",
-                      pattern);
+                      "the pattern {:?} must be relative to the spool directory", pattern);
   }
   return {};
 }
@@ -199,7 +203,7 @@ void warn_about_unused_policies(const Settings& settings) {
     if (rule.upload_class.link_policy == LinkPolicy::kAny) continue;
     spdlog::warn(
         "the rule for {:?} has links={}, but no link is metered; add [link.NAME] or --metered",
-        rule.pattern, to_string(rule.upload_class.link_policy));
+        rule.pattern.get_text(), to_string(rule.upload_class.link_policy));
   }
 }
 
@@ -254,7 +258,7 @@ Expected<Settings> load_settings(const SettingsSource& source, std::string_view 
   HAUL_TRY(config::require_setting(!settings->credentials_directory.empty(), "--credentials",
                                    "credentials"));
   HAUL_TRY(check_link_names(*settings));
-  HAUL_TRY(check_ignore_patterns(*settings));
+  HAUL_TRY(check_absolute_patterns(*settings));
   HAUL_TRY(check_outside_spool(*settings, source.config_file.value_or("")));
   return settings;
 }
@@ -271,7 +275,7 @@ Expected<> check_settings_file(const std::filesystem::path& path) {
   const Expected<Settings> settings = read_settings_file(path);
   HAUL_TRY(settings);
   HAUL_TRY(check_link_names(*settings));
-  HAUL_TRY(check_ignore_patterns(*settings));
+  HAUL_TRY(check_absolute_patterns(*settings));
   HAUL_TRY(check_outside_spool(*settings, path));
   warn_about_unused_policies(*settings);
   if (!settings->credentials_directory.empty()) {

@@ -30,14 +30,6 @@ class BacklogTest : public testing::Test {
   Backlog backlog_;
 };
 
-TEST(RulesTest, PatternWithoutASlashMatchesTheBaseName) {
-  EXPECT_TRUE(matches_pattern("clip*", "a/b/clip.mp4"));
-  EXPECT_FALSE(matches_pattern("a*", "a/b/clip.mp4"));
-  EXPECT_TRUE(matches_pattern("a/*", "a/b/clip.mp4"));
-  EXPECT_FALSE(matches_pattern("b/*", "a/b/clip.mp4"));
-  EXPECT_TRUE(matches_pattern("*.mp4", "\xff\n.mp4"));
-}
-
 TEST_F(BacklogTest, OrdersByPrioritySizeFailuresAndModificationTime) {
   add_file("huge", 0, {.stat = {.size = kBulkFileSize}});
   add_file("refused", 0, {.failure_count = 1});

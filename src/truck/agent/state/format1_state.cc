@@ -4,6 +4,8 @@
 
 #include <limits>
 
+#include "base/path_pattern.h"
+
 namespace haul::agent {
 namespace {
 
@@ -72,7 +74,7 @@ std::optional<TruckState> read_format1_state(FileSystem& file_system) {
 
 void remove_format1_state(FileSystem& file_system) {
   for (const std::string& name : file_system.list_files().value_or(std::vector<std::string>{})) {
-    if (matches_pattern("state.[01]", name) || matches_pattern("state.[01].??????", name)) {
+    if (PathPattern("state.[01]{,.??????}").matches_file(name)) {
       std::ignore = file_system.remove_file(name);
     }
   }

@@ -1,0 +1,19 @@
+# One pattern syntax
+
+## Problem
+
+Rules and requests called `fnmatch` directly, while `spool.ignore` had a parser of its own. So `./video/*`, `**/video/*` and `*.{mp4,mkv}` passed
+`config check` as rules and matched nothing, and Wi-Fi-only video used cellular data. `PathPattern` now parses and matches all of them.
+
+## Decisions
+
+| Question | Choice | Rejected |
+|---|---|---|
+| Braces | Expanded, to at most 64 globs. The unexpanded text matches too, as it did | Refusing them would stop the agent of every truck with such a rule at its upgrade |
+| `cam*` and the directory `camera/` | A rule tests base names only, as documented; the scanner applies `spool.ignore` to directories too | Full `.gitignore` semantics would change working rules, expendable ones included |
+| `video` and the directory `video/` | A pattern without a wildcard also names a directory | Matching only a file of that name repeats the bug |
+| `!x`, `@(a\|b)`, `{1..4}`, `.*\.mp4`, `*.a,*.b` | Refused by name | They would match only names that nobody has |
+| A request with an initial slash | Refused | Only the truck knows `spool_dir`, so an absolute path would silently match nothing |
+
+An agent of 0.2 closes its connection on a request with `./`, and expands nothing. It gets one glob that covers the pattern, such as
+`*.m[pk][4v]`. Replacing each brace group by `*` is simpler, but fetches most of a spool over a modem. A bare directory name matches nothing there, as before.

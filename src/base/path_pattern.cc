@@ -1,0 +1,229 @@
+#include "base/path_pattern.h"
+
+#include <absl/strings/ascii.h>
+#include <absl/strings/str_replace.h>
+#include <fmt/format.h>
+#include <fnmatch.h>
+
+#include <algorithm>
+#include <array>
+#include <utility>
+
+namespace haul {
+namespace {
+
+using namespace std::string_view_literals;
+
+constexpr std::size_t kMaxPatternSize = 4096;
+constexpr std::size_t kMaxGlobCount = 64;
+constexpr std::size_t kNoIndex = std::string_view::npos;
+constexpr std::string_view kWildcards = "*?[\\";
+
+// The notations of other programs, each as an fnmatch(3) pattern for the unescaped text.
+constexpr std::array<std::pair<const char*, const char*>, 7> kForeignNotations{{
+    {"!*", R"(starts with "!", which negates only in spool.ignore; write "\!" for that character)"},
+    {"*[@+!?*](*|*)*", R"(has an extended glob; write "{a,b}" for alternatives)"},
+    {"*!(\\**)*", "has an extended glob, which cannot negate here"},
+    {"*{[[:alnum:]]*..[[:alnum:]]*}*", R"(has a range in braces; write "[1-4]" or "{1,2,3,4}")"},
+    {"^*\\**", R"(is a regular expression; expected a form such as "video/*.mp4")"},
+    {"*\\**$", R"(is a regular expression; expected a form such as "video/*.mp4")"},
+    {"\\~/*", "must be relative to the spool directory"},
+}};
+
+// The index after the character, escape or bracket expression at `index`.
+std::size_t skip_element(std::string_view text, std::size_t index) {
+  if (text[index] == '\\') return index + 2;
+  if (text[index] != '[') return index + 1;
+  std::size_t end = index + 1;
+  if (end < text.size() && (text[end] == '!' || text[end] == '^')) ++end;
+  for (const std::size_t first = end; end < text.size(); end += text[end] == '\\' ? 2 : 1) {
+    if (text[end] == ']' && end > first) return end + 1;
+  }
+  return index + 1;
+}
+
+// Replaces each escape and bracket expression by one character without a meaning.
+std::string mask_quoted_elements(std::string_view text) {
+  std::string masked;
+  for (std::size_t index = 0, end = 0; index < text.size(); index = end) {
+    end = skip_element(text, index);
+    masked += end == index + 1 ? text[index] : '_';
+  }
+  return masked;
+}
+
+// The indexes of the braces and commas of the first group that ends and has a comma, or none.
+std::vector<std::size_t> find_brace_group(std::string_view text) {
+  std::vector<std::vector<std::size_t>> open_groups;
+  for (std::size_t index = 0; index < text.size(); index = skip_element(text, index)) {
+    if (text[index] == '{') open_groups.emplace_back();
+    if (open_groups.empty() || "{,}"sv.find(text[index]) == kNoIndex) continue;
+    open_groups.back().push_back(index);
+    if (text[index] != '}') continue;
+    if (open_groups.back().size() > 2) return open_groups.back();
+    open_groups.pop_back();
+  }
+  return {};
+}
+
+// Stops once it has more than kMaxGlobCount results, as does expand_double_asterisks().
+void expand_braces(std::string_view text, std::vector<std::string>& results) {
+  const std::vector<std::size_t> group = find_brace_group(text);
+  if (group.empty()) results.emplace_back(text);
+  for (std::size_t index = 1; index < group.size() && results.size() <= kMaxGlobCount; ++index) {
+    const std::size_t start = group[index - 1] + 1;
+    const std::string_view choice = text.substr(start, group[index] - start);
+    const std::string_view trimmed = choice.substr(index > 1 && choice.starts_with(' ') ? 1 : 0);
+    expand_braces(fmt::format("{}{}{}", text.substr(0, group.front()), trimmed,
+                              text.substr(group.back() + 1)),
+                  results);
+  }
+}
+
+// Since * also matches slashes, only the case of no directory needs another pattern.
+std::vector<std::string> expand_double_asterisks(std::string_view text) {
+  std::vector<std::string> results{""};
+  while (!text.empty() && results.size() <= kMaxGlobCount) {
+    const std::string_view component = text.substr(0, std::min(text.find('/'), text.size()) + 1);
+    text.remove_prefix(component.size());
+    for (std::size_t index = 0, count = results.size(); index < count; ++index) {
+      if (component == "**/") results.push_back(results[index]);
+      results[index] += component;
+    }
+  }
+  return results;
+}
+
+std::vector<std::string> list_alternatives(std::string_view text) {
+  while (!text.empty() && absl::ascii_isspace(text.front())) text.remove_prefix(1);
+  while (!text.empty() && absl::ascii_isspace(text.back()) && !text.ends_with("\\ "))
+    text.remove_suffix(1);
+  std::vector<std::string> alternatives;
+  expand_braces(text, alternatives);
+  return alternatives;
+}
+
+// `glob` has no braces with commas, and no initial or final slash. Returns null if it is valid.
+const char* find_defect(const std::string& glob) {
+  const std::string components = fmt::format("/{}/", glob);
+  for (const std::string_view part : {"//"sv, "/./"sv, "/../"sv, "\0"sv}) {
+    if (components.find(part) != kNoIndex)
+      return R"(matches no file, since it has a NUL or an empty, "." or ".." component)";
+  }
+  if ((glob.size() - glob.find_last_not_of('\\')) % 2 == 0) return "ends in a backslash";
+  const std::string masked = mask_quoted_elements(glob);
+  for (const auto& [notation, defect] : kForeignNotations) {
+    if (::fnmatch(notation, masked.c_str(), 0) == 0) return defect;
+  }
+  if (glob.find(".*\\.") != kNoIndex) return kForeignNotations[4].second;
+  if (::fnmatch("*\\**[,;| ]\\*.*", masked.c_str(), 0) == 0)
+    return R"(is a list; write "*.{mp4,mkv}" for alternatives)";
+  return nullptr;
+}
+
+// A glob that matches what any of `globs` matches: their characters by position, up to a wildcard
+// that they do not share.
+std::string merge_globs(const std::vector<std::string>& globs) {
+  if (globs.size() == 1) return globs.front();
+  std::string merged;
+  for (std::size_t index = 0;; ++index) {
+    std::string characters;
+    for (const std::string& glob : globs) {
+      const char character = index < glob.size() ? glob[index] : '\0';
+      if (characters.find(character) == kNoIndex) characters += character;
+    }
+    if (characters == "\0"sv) return merged;
+    if (characters.find_first_of(characters.size() == 1 ? "[\\"sv : "*?[]\\!^-\0"sv) != kNoIndex)
+      return merged + '*';
+    merged += characters.size() == 1 ? characters : '[' + characters + ']';
+  }
+}
+
+}  // namespace
+
+PathPattern::PathPattern(const char* literal) : PathPattern(parse(literal).value()) {}
+
+PathPattern::Glob PathPattern::parse_glob(std::string_view text) {
+  Glob glob{.needs_directory = text.ends_with('/')};
+  if (glob.needs_directory) text.remove_suffix(1);
+  glob.is_anchored = text.find('/') != kNoIndex;
+  glob.text = text.substr(text.starts_with("./") || text.starts_with('/') ? text.find('/') + 1 : 0);
+  return glob;
+}
+
+Expected<PathPattern> PathPattern::parse(std::string_view text) {
+  if (text.size() > kMaxPatternSize) {
+    return make_error(ErrorCause::kInvalidArgument, "the pattern has {} bytes, expected at most {}",
+                      text.size(), kMaxPatternSize);
+  }
+  PathPattern pattern;
+  pattern.text_ = text;
+  const std::vector<std::string> alternatives = list_alternatives(text);
+  for (const std::string& alternative : alternatives) {
+    const Glob glob = parse_glob(alternative);
+    if (const char* defect = find_defect(glob.text))
+      return make_error(ErrorCause::kInvalidArgument, "the pattern {:?} {}", text, defect);
+    for (std::string& expansion : expand_double_asterisks(glob.text))
+      pattern.globs_.push_back({std::move(expansion), glob.is_anchored, glob.needs_directory});
+    if (pattern.globs_.size() > kMaxGlobCount) {
+      return make_error(ErrorCause::kInvalidArgument,
+                        R"(the braces and "**" of the pattern {:?} have more than {} combinations)",
+                        text, kMaxGlobCount);
+    }
+  }
+  // A name may contain the braces or the spaces themselves.
+  if (alternatives.front() != text) pattern.globs_.push_back(parse_glob(text));
+  return pattern;
+}
+
+bool PathPattern::Glob::matches_path(const std::string& path) const {
+  // For a path without a slash, npos + 1 is 0.
+  return ::fnmatch(text.c_str(), &path[is_anchored ? 0 : path.rfind('/') + 1], 0) == 0;
+}
+
+bool PathPattern::matches_entry(const std::string& path, bool is_directory) const {
+  return std::ranges::any_of(globs_, [&](const Glob& glob) {
+    return (is_directory || !glob.needs_directory) && glob.matches_path(path);
+  });
+}
+
+bool PathPattern::matches_file(const std::string& path) const {
+  if (matches_entry(path, /*is_directory=*/false)) return true;
+  for (const Glob& glob : globs_) {
+    const std::size_t name_index = glob.text.starts_with("**/") ? 3 : 0;
+    if (!glob.needs_directory && glob.text.find_first_of("*?[", name_index) != kNoIndex) continue;
+    for (std::size_t end = path.find('/'); end != kNoIndex; end = path.find('/', end + 1)) {
+      if (glob.matches_path(path.substr(0, end))) return true;
+    }
+  }
+  return false;
+}
+
+bool PathPattern::may_match_below(std::string_view directory) const {
+  return std::ranges::any_of(globs_, [&](const Glob& glob) {
+    const std::size_t wildcard_index = glob.text.find_first_of(kWildcards);
+    const std::string prefix =
+        wildcard_index == kNoIndex ? glob.text + '/' : glob.text.substr(0, wildcard_index);
+    return !glob.is_anchored || prefix.starts_with(directory) || directory.starts_with(prefix);
+  });
+}
+
+std::string PathPattern::make_covering_glob() const {
+  std::vector<Glob> globs;
+  for (const std::string& alternative : list_alternatives(text_))
+    globs.push_back(parse_glob(alternative));
+  const bool needs_path = std::ranges::any_of(
+      globs, [](const Glob& glob) { return glob.is_anchored || glob.needs_directory; });
+  std::vector<std::string> texts;
+  texts.reserve(globs.size());
+  for (const Glob& glob : globs) {
+    texts.push_back(fmt::format("{}{}{}", needs_path && !glob.is_anchored ? "*" : "",
+                                absl::StrReplaceAll(glob.text, {{"**/", "*"}}),
+                                glob.needs_directory ? "/*" : ""));
+  }
+  const std::string merged = merge_globs(texts);
+  // Without its slash, the start of a path would be compared with base names.
+  return needs_path && texts.size() > 1 && merged.find('/') == kNoIndex ? "*" : merged;
+}
+
+}  // namespace haul

@@ -1,0 +1,102 @@
+#include "base/path_pattern.h"
+
+#include <fnmatch.h>
+#include <gmock/gmock.h>
+
+namespace haul {
+namespace {
+
+constexpr std::array kVideoSpellings{
+    "video/*",        "./video/*",       "/video/*",       "**/video/*",       "video/**",
+    "video/**/*.mp4", "video/",          "./video/",       "/video/",          "**/video/",
+    "vid*/",          "**/*.mp4",        "*.mp4",          " *.mp4 \r",        "*.{mp4,mkv}",
+    "*.{mkv, mp4}",   "{audio,video}/*", "{*.mkv,video/}", "*.{m{p4,kv},avi}", "*.[mM][pP]4"};
+
+// As release 0.2 matches.
+bool matches_glob(const std::string& glob, const std::string& path) {
+  const std::size_t index = glob.find('/') == std::string::npos ? path.rfind('/') + 1 : 0;
+  return ::fnmatch(glob.c_str(), &path[index], 0) == 0;
+}
+
+TEST(PathPatternTest, UsualSpellingsMatchTheirFiles) {
+  for (const PathPattern pattern : kVideoSpellings) {
+    for (const std::string path : {"video/clip.mp4", "video/front/clip.mp4"}) {
+      EXPECT_TRUE(pattern.matches_file(path)) << pattern.get_text();
+      EXPECT_TRUE(matches_glob(pattern.make_covering_glob(), path)) << pattern.get_text();
+    }
+    EXPECT_TRUE(pattern.may_match_below("video/front/")) << pattern.get_text();
+    EXPECT_FALSE(pattern.matches_file("logs/engine.log")) << pattern.get_text();
+  }
+}
+
+TEST(PathPatternTest, NameWithoutAWildcardMayBeADirectory) {
+  for (const PathPattern pattern : {"video", "/video", "video/front", "**/front", "{a,front}"})
+    EXPECT_TRUE(pattern.matches_file("video/front/clip.mp4")) << pattern.get_text();
+  EXPECT_FALSE(PathPattern("/front").matches_file("video/front/clip.mp4"));
+  EXPECT_FALSE(PathPattern("video").matches_file("videos/clip.mp4"));
+  EXPECT_FALSE(PathPattern("video/").matches_file("video"));
+}
+
+TEST(PathPatternTest, WithoutASlashItAppliesToTheBaseName) {
+  EXPECT_TRUE(PathPattern("clip*").matches_file("a/b/clip.mp4"));
+  EXPECT_FALSE(PathPattern("a*").matches_file("a/b/clip.mp4"));
+  EXPECT_TRUE(PathPattern("a/*").matches_file("a/b/clip.mp4"));
+  EXPECT_FALSE(PathPattern("b/*").matches_file("a/b/clip.mp4"));
+  EXPECT_FALSE(PathPattern("b/*").may_match_below("a/"));
+  EXPECT_TRUE(PathPattern("*.mp4").matches_file("\xff\n.mp4"));
+}
+
+TEST(PathPatternTest, SpecialCharactersCanStandForThemselves) {
+  for (const auto& [text, path] : {std::pair{"{1}.mp4", "{1}.mp4"},
+                                   {"{a,b}", "{a,b}"},
+                                   {"a{,b", "a{,b"},
+                                   {"d[1", "d[1"},
+                                   {"[{]a,b}", "{a,b}"},
+                                   {"\\!a", "!a"},
+                                   {"a ", "a "},
+                                   {"a (1).jpg", "a (1).jpg"},
+                                   {"a\\\\", "a\\"},
+                                   {"[\\]/]!.mp4", "]!.mp4"}})
+    EXPECT_TRUE(PathPattern(text).matches_file(path)) << text;
+  EXPECT_FALSE(PathPattern("\\{a,b}").matches_file("a"));
+}
+
+TEST(PathPatternTest, RefusesOtherNotationsByName) {
+  for (const auto& [text, expected_error] : std::vector<std::pair<std::string, std::string>>{
+           {"", "empty"},
+           {"/", "empty"},
+           {"a//b", "empty"},
+           {"../a", "\"..\""},
+           {"a/./b", "\".\""},
+           {"{a,..}/b", "\"..\""},
+           {"video\\", "backslash"},
+           {"!*.tmp", "negates"},
+           {"*.@(mp4|mkv)", "extended glob"},
+           {"!(*.tmp)", "negates"},
+           {"a/!(*.tmp)", "extended glob"},
+           {"cam{1..4}/*", "range"},
+           {".*\\.mp4", "regular expression"},
+           {"^video/.*", "regular expression"},
+           {"*.mp4$", "regular expression"},
+           {"*.mp4,*.mkv", "list"},
+           {"*.mp4 *.mkv", "list"},
+           {"~/spool/*", "relative"},
+           {"{a,b,c}{a,b,c}{a,b,c}{a,b,c}", "combinations"},
+           {std::string(5000, 'a'), "5000 bytes"}}) {
+    const Expected<PathPattern> result = PathPattern::parse(text);
+    ASSERT_FALSE(result) << text;
+    EXPECT_THAT(result.error().message, testing::HasSubstr(expected_error));
+  }
+}
+
+TEST(PathPatternTest, CoveringGlobStaysNarrow) {
+  for (const auto& [text, expected_glob] : {std::pair{"camera/*.mp4", "camera/*.mp4"},
+                                            {"./camera/*", "camera/*"},
+                                            {"**/video/*", "*video/*"},
+                                            {"*.{mp4,mkv}", "*.m[pk][4v]"},
+                                            {"a\\*[b]", "a\\*[b]"}})
+    EXPECT_EQ(PathPattern(text).make_covering_glob(), expected_glob);
+}
+
+}  // namespace
+}  // namespace haul
