@@ -44,6 +44,7 @@ paths:
                     type: array
                     items: {type: string}
                     description: Only with hidden, if these servers may hold further versions.
+                  time: {type: string, format: date-time, description: "Only with hidden: the cluster's."}
         default: {$ref: "#/components/responses/Error"}
   /v1/upload:
     parameters:
@@ -66,12 +67,17 @@ paths:
     delete:
       operationId: removeUploads
       summary: Remove every matching version and its exported objects
-      description: Needs sha256 or upload_id. After status 503, repeat the request to finish it.
+      description: >-
+        Needs sha256 or upload_id. After status 503, repeat the request to finish it.
+        completion_sequence and append_time need min_age_ms, before or trust_dates.
       parameters:
         - {name: keep_exported, in: query, schema: {type: boolean, default: false}}
         - {name: hidden, in: query, schema: {type: boolean}, description: Also match removed versions.}
         - {name: completion_sequence, in: query, schema: {type: integer}, description: Only while it has this one.}
         - {name: append_time, in: query, schema: {type: string}, description: Only while its append_time is not later.}
+        - {name: min_age_ms, in: query, schema: {type: integer}, description: "Only at this age; see versions.md."}
+        - {name: before, in: query, schema: {type: string}, description: Raises min_age_ms to the time since then.}
+        - {name: trust_dates, in: query, schema: {type: boolean}, description: An old date suffices.}
       responses:
         "200":
           description: The removal is durable.
@@ -119,30 +125,6 @@ paths:
           content:
             application/json:
               schema: {$ref: "#/components/schemas/Status"}
-        default: {$ref: "#/components/responses/Error"}
-  /v1/clock:
-    get:
-      operationId: getClock
-      summary: Describe the clock that dates versions, and its forward steps that a majority of the servers knows
-      responses:
-        "200":
-          description: A completion_time or append_time from start_time to end_time may be early by correction_seconds.
-          content:
-            application/json:
-              schema:
-                type: object
-                required: [time, steps]
-                properties:
-                  time: {type: string, format: date-time}
-                  steps:
-                    type: array
-                    items:
-                      type: object
-                      required: [start_time, end_time, correction_seconds]
-                      properties:
-                        start_time: {type: string, format: date-time}
-                        end_time: {type: string, format: date-time}
-                        correction_seconds: {type: integer}
         default: {$ref: "#/components/responses/Error"}
   /v1/trucks:
     get:
@@ -375,6 +357,7 @@ components:
         modification_time: {type: [string, "null"], format: date-time, description: "On the truck; for a file that has grown since its upload opened, at least append_time."}
         completion_time: {type: [string, "null"], format: date-time}
         append_time: {type: string, format: date-time, description: When a server stored the last byte of an incomplete version.}
+        proven_age_ms: {type: integer, description: "Only in a list with hidden, and unless it is 0."}
     Status:
       type: object
       required: [name, version, listen, time, ready, unready_cause, warnings, servers, metrics]

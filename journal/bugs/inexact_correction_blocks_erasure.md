@@ -1,4 +1,4 @@
-# An inexact correction of a backward step postpones erasure (open)
+# An inexact correction of a backward step postpones erasure
 
 **Found by** an independent test of [the fix for fast boots](fast_boot_cancels_step_correction.md), which caused it.
 
@@ -9,4 +9,4 @@
 **Attempt.** With a tolerance of five minutes, `ClockHistoryTest.CorrectsAStepThatIsCloseToTheErrorOfAFastBoot` fails: a new file becomes 25 h old.
 A fast boot, its correction and a wrong forward step give the same readings, so any wider tolerance erases files early in that case. Undoing the earlier fix does so too.
 
-**Test.** `tests/known_issues/core/inexact_correction_blocks_erasure.py` is an expected failure.
+**Fixed in 0.3** by [proven age](../proven-age.md): no step is recorded or subtracted. The test is in `tests/test_erasure_by_age.py`: `test_a_backward_step_and_its_inexact_correction_postpone_no_erasure`.

@@ -1,4 +1,4 @@
-# A rebuild from the archive forgets the steps of the clock (open)
+# A rebuild from the archive forgets the steps of the clock
 
 **Found by** an independent test of [the fix for clock steps](clock_step_ages_new_files.md).
 
@@ -10,9 +10,9 @@
 clock had dated ten days before the rebuild, and `test_age_needs_both_clocks` failed. Counting ages from the rebuild would suspend `erase` by age
 for a whole retention period after every rebuild, so it was not kept.
 
-**Open.** A directory archive equals that of a correct server that saved the file ten days ago, so no rule on existing archives tells the two apart.
+**Left open then.** A directory archive equals that of a correct server that saved the file ten days ago, so no rule on existing archives tells the two apart.
 A fix must export the steps as new objects below `.haul/`, and merge them into the documents before `erase` answers. That was not built.
 
-**Test.** `tests/known_issues/core/rebuild_forgets_clock_steps.py`, an expected failure.
-
 **Also shown by** `operations/clock_step_erases_files_without_history.py`.
+
+**Fixed in 0.3** by [proven age](../proven-age.md): a rebuild restarts the age, and `--trust-dates` removes what is old by its date. The test is in `tests/test_erasure_by_age.py`: `test_a_rebuild_restarts_the_age`.

@@ -1,4 +1,4 @@
-# A wrong forward step that a reboot reverted exempts files from erasure (open)
+# A wrong forward step that a reboot reverted exempts files from erasure
 
 **Found by** an independent test of [the fix for clock steps](clock_step_ages_new_files.md), which caused it.
 
@@ -13,4 +13,4 @@ An independent test found this. The change was reverted, since this bug only kee
 **Rejected.** Reducing the step by the backward difference that the next boot's first date shows. That boot may be the wrong one: after a slow boot
 that was corrected, a second slow boot would cancel the correction, and a third, correct boot would erase a new file.
 
-**Test.** `ClockHistoryTest.IgnoresAStepThatARebootHasReverted`, an expected failure.
+**Fixed in 0.3** by [proven age](../proven-age.md): no step is recorded or subtracted. The test is in `tests/test_erasure_by_age.py`: `test_a_forward_step_that_a_reboot_reverts_postpones_no_erasure`.

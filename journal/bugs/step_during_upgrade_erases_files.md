@@ -1,4 +1,4 @@
-# A forward clock step during an upgrade aged the files of 0.2.0 (open)
+# A forward clock step during an upgrade aged the files of 0.2.0
 
 **Found by** an independent test of [the fix for one slow boot](one_slow_boot_blocks_erasure.md), which caused it.
 
@@ -10,7 +10,7 @@
 
 **Cost.** While a peer runs 0.2.0, the correction of an upgraded server's slow boot can keep the earlier files longer by its size, as on a single server.
 
-**Open.** The step still ages those files if no upgraded server has reached a majority yet, as directly after a reboot of all. Its readings are those of a slow server that is corrected.
+**Left open then.** The step still ages those files if no upgraded server has reached a majority yet, as directly after a reboot of all. Its readings are those of a slow server that is corrected.
 Applying every step of a server's first record was rejected: one new server with a slow clock would postpone erasure in the whole cluster.
 
-**Test.** `test_a_forward_step_during_an_upgrade_adds_no_age` failed without the fix. `tests/known_issues/core/step_after_upgrade_erases_files.py` is an expected failure.
+**Fixed in 0.3** by [proven age](../proven-age.md): age starts at the upgrade. The test is in `tests/test_erasure_by_age.py`: `test_versions_from_before_an_upgrade_need_trusted_dates`.

@@ -33,6 +33,7 @@ Expected<> read_entry(const Json& upload, catalog::CatalogEntry& entry) {
   entry.modification_time_ns = absl::ToUnixNanos(read_time("modification_time"));
   entry.completion_unix_seconds = absl::ToUnixSeconds(read_time("completion_time"));
   entry.append_unix_seconds = absl::ToUnixSeconds(read_time("append_time"));
+  entry.proven_age = std::chrono::milliseconds(upload.value("proven_age_ms", std::int64_t{0}));
   entry.is_removed = upload.contains("removed");
   if (!upload.at("sha256").is_null()) {
     const auto sha256 = parse_sha256(upload.at("sha256").get<std::string>());
@@ -197,6 +198,7 @@ Expected<catalog::ListPage> Client::list_versions(const catalog::ListQuery& quer
       HAUL_TRY(read_entry(upload, page.entries.emplace_back()));
     }
     page.missing_servers = response.value("missing_servers", std::vector<std::string>());
+    if (response.contains("time")) page.unix_seconds = get_time_field(response, "time");
     const Json& cursor = response.at("next_cursor");
     if (cursor.is_null()) return {};
     return parse_cursor(cursor.get<std::string>()).map([&](auto key) { page.next = key; });
@@ -232,22 +234,6 @@ Expected<catalog::RemoveResult> Client::remove_versions(const catalog::RemoveQue
                        return {};
                      }));
   return result;
-}
-
-Expected<std::optional<ClockStatus>> Client::read_clock_status() {
-  const Expected<std::string> response = send_request("GET", kClockPath, {});
-  if (!response && response.error().cause == ErrorCause::kInvalidArgument) return std::nullopt;
-  ClockStatus status;
-  HAUL_TRY(read_json(response, [&](const Json& object) -> Expected<> {
-    status.time = get_time_field(object, "time");
-    for (const Json& step : object.at("steps")) {
-      status.steps.push_back({get_time_field(step, "start_time") * 1s / 1ns,
-                              get_time_field(step, "end_time") * 1s / 1ns,
-                              step.at("correction_seconds").get<std::int64_t>() * 1s / 1ns});
-    }
-    return {};
-  }));
-  return status;
 }
 
 Expected<> Client::check_readiness() {

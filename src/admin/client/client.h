@@ -46,8 +46,6 @@ class Client {
   Expected<std::string> read_range(const upload::VersionKey& key, server::ByteRange range,
                                    bool is_seal_compared = false);
   Expected<catalog::RemoveResult> remove_versions(const catalog::RemoveQuery& query);
-  // A server of release 0.2.0 has none.
-  Expected<std::optional<ClockStatus>> read_clock_status();
   // Fails with the cause if the server is not ready.
   Expected<> check_readiness();
 

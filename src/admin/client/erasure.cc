@@ -1,5 +1,6 @@
 #include "admin/client/erasure.h"
 
+#include <absl/time/clock.h>
 #include <fmt/ranges.h>
 
 #include <atomic>
@@ -19,6 +20,8 @@ constexpr std::size_t kConnectionCount = 64;
 // After this many temporary failures in a row, the server or its archive is probably down.
 // Versions that have bytes only on the servers count separately: a full disk still removes those.
 constexpr int kMaxConsecutiveFailureCount = 16;
+
+constexpr absl::Duration kMaxClockLag = absl::Minutes(5);
 
 struct FailureRun {
   std::atomic<int> count = 0;
@@ -41,6 +44,8 @@ class Erasure {
     do {
       Expected<catalog::ListPage> page = client_.list_versions(query);
       HAUL_TRY(page);
+      HAUL_TRY(update_server_time(page->unix_seconds));
+      has_match_ |= !page->entries.empty();
       missing_servers_.insert(page->missing_servers.begin(), page->missing_servers.end());
       std::vector<Removal> removals = select_versions(*page);
       run_removals(removals);
@@ -64,20 +69,56 @@ class Erasure {
   }
 
  private:
-  // The time is truncated to seconds.
-  [[nodiscard]] bool is_old_enough(std::int64_t unix_seconds) const {
-    return absl::FromUnixSeconds(unix_seconds + 1) <= request_.saved_before;
+  [[nodiscard]] bool is_by_age() const { return request_.older_than || request_.saved_before; }
+
+  Expected<> update_server_time(std::int64_t unix_seconds) {
+    server_time_ = absl::FromUnixSeconds(unix_seconds);
+    if (is_by_age() && unix_seconds == 0) {
+      return make_error(ErrorCause::kUnsupportedVersion,
+                        "the server measures no ages; upgrade it before erasing by age");
+    }
+    const absl::Duration lag = absl::Now() - server_time_;
+    if (!request_.saved_before || lag <= kMaxClockLag) return {};
+    return make_error(ErrorCause::kUnavailable,
+                      "the servers' clock is {} s behind this host's, so --before could select "
+                      "later files; correct the clocks, or use --older-than",
+                      absl::ToInt64Seconds(lag));
+  }
+
+  // As of now, since an erasure can run for hours.
+  [[nodiscard]] std::optional<catalog::AgeLimit> make_age_limit() const {
+    if (!is_by_age()) return std::nullopt;
+    catalog::AgeLimit limit{.trusts_dates = request_.trusts_dates};
+    if (request_.saved_before) {
+      limit.before_unix_seconds =
+          std::max<std::int64_t>(absl::ToUnixSeconds(*request_.saved_before), 0);
+      limit.min_age =
+          std::max(0ms, absl::ToChronoMilliseconds(
+                            absl::Now() - absl::FromUnixSeconds(*limit.before_unix_seconds)));
+    } else if (request_.older_than) {
+      limit.min_age = std::chrono::ceil<std::chrono::milliseconds>(*request_.older_than);
+      // By the earlier of the two clocks, so that one fast clock makes no date old.
+      if (limit.trusts_dates) {
+        limit.before_unix_seconds =
+            std::max<std::int64_t>(absl::ToUnixSeconds(std::min(absl::Now(), server_time_) -
+                                                       absl::FromChrono(*request_.older_than)),
+                                   0);
+      }
+    }
+    return limit;
   }
 
   std::vector<Removal> select_versions(const catalog::ListPage& page) {
+    const std::optional<catalog::AgeLimit> limit = make_age_limit();
     std::vector<Removal> removals;
     for (const CatalogEntry& entry : page.entries) {
-      if (request_.saved_before) {
-        const std::int64_t unix_seconds = entry.get_save_unix_seconds();
-        if (unix_seconds == 0 && !entry.is_removed) ++undated_count_;
-        if (unix_seconds == 0 || !is_old_enough(unix_seconds)) continue;
-        if (!is_old_enough(request_.clock.correct_date(unix_seconds))) {
-          if (!entry.is_removed) ++backdated_count_;
+      if (limit) {
+        const catalog::SaveTime save = entry.get_save_time();
+        const catalog::AgeVerdict verdict = limit->check_version(save, page.unix_seconds);
+        if (verdict != catalog::AgeVerdict::kSelected) {
+          if (entry.is_removed) continue;
+          if (save.unix_seconds == 0) ++undated_count_;
+          if (verdict == catalog::AgeVerdict::kKeptDespiteDate) ++backdated_count_;
           continue;
         }
         // Its removal would wait for the missing server, and stop the erasure of the others.
@@ -112,12 +153,10 @@ class Erasure {
     FailureRun& failures = has_local_bytes ? local_failures_ : other_failures_;
     if (failures.is_stopped) return std::nullopt;
     catalog::RemoveQuery query{.filter = make_exact_query(entry.key).filter,
-                               .includes_hidden = true};
-    // A version that was saved again since the list is no longer old.
-    if (request_.saved_before) query.completion_sequence = entry.completion_sequence;
-    if (request_.saved_before && entry.append_unix_seconds != 0) {
-      query.append_unix_seconds = entry.append_unix_seconds;
-    }
+                               .includes_hidden = true,
+                               .age_limit = make_age_limit()};
+    // A version that was saved again since the list is no longer old, however late this arrives.
+    if (query.age_limit) query.completion_sequence = entry.completion_sequence;
     Expected<catalog::RemoveResult> result = client.remove_versions(query);
     if (result || !result.error().is_temporary()) {
       failures.count = 0;
@@ -182,12 +221,11 @@ class Erasure {
     for (const auto& [count, description] :
          {std::pair(failure_count_, "failed"),
           {kept_object_count_, "exported objects are kept by an earlier removal"},
-          {undated_count_, "versions have no known age and were not selected"},
-          {backdated_count_,
-           "versions are old only by a step of the clock and were not selected"}}) {
+          {undated_count_, "versions have no date, and too little proven age"},
+          {backdated_count_, "versions are old only by their date; --trust-dates selects them"}}) {
       if (count > 0) text += fmt::format("; {} {}", count, description);
     }
-    if (version_count_ + failure_count_ == 0 && (request_.truck || !request_.name_prefix.empty())) {
+    if (!has_match_ && (request_.truck || !request_.name_prefix.empty())) {
       text += "; nothing matches: --truck and --prefix are exact text, not patterns";
     }
     return text + '\n';
@@ -196,9 +234,11 @@ class Erasure {
   Client& client_;
   const ErasureRequest& request_;
   const OutputWriter& write_;
+  absl::Time server_time_;  // Of the latest page.
   std::deque<Client> clients_;
   FailureRun local_failures_;
   FailureRun other_failures_;
+  bool has_match_ = false;  // Of the truck and the prefix.
   std::uint64_t version_count_ = 0;
   std::uint64_t byte_count_ = 0;
   std::uint64_t failure_count_ = 0;

@@ -2,6 +2,7 @@
 #pragma once
 
 #include "admin/client/report.h"
+#include "base/time.h"
 
 namespace haul::admin {
 
@@ -9,10 +10,10 @@ namespace haul::admin {
 struct ErasureRequest {
   std::optional<std::string> truck;
   std::string name_prefix;
-  // Tests the completion time, since a truck's clock may be wrong. An incomplete version is
-  // judged by its last append.
+  // At most one of these two. Both count from the completion, or else from the last append.
+  std::optional<Duration> older_than;
   std::optional<absl::Time> saved_before;
-  ClockStatus clock;  // Its steps correct those times.
+  bool trusts_dates = false;  // See catalog::AgeLimit.
   bool is_dry_run = false;
   bool is_json = false;
 };

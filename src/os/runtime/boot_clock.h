@@ -11,5 +11,7 @@ namespace haul::runtime {
 std::string read_boot_id();
 // CLOCK_BOOTTIME.
 Duration read_uptime();
+// CLOCK_MONOTONIC_RAW, which is not slewed either. It stops while the host is suspended.
+Duration read_raw_clock();
 
 }  // namespace haul::runtime

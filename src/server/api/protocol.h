@@ -7,7 +7,6 @@
 #include <string_view>
 #include <vector>
 
-#include "base/clock_step.h"
 #include "base/codec.h"
 #include "transport/tls/identity.h"
 #include "upload/protocol/truck_report.h"
@@ -59,22 +58,6 @@ struct ServerStatus {
   std::vector<Metric> metrics;
   std::vector<MemberStatus> members;              // The cluster map; empty on a single server.
   std::vector<std::string> unsigned_revocations;  // Serial numbers that no signed list covers.
-};
-
-// The clock that dates versions.
-struct ClockStatus {
-  tls::UnixTime time = 0;
-  std::vector<ClockStep> steps;  // Each size is the whole correction of its dates.
-
-  // The latest time for which `date` may stand.
-  [[nodiscard]] tls::UnixTime correct_date(tls::UnixTime date) const {
-    Duration correction{};
-    for (const ClockStep& step : steps) {
-      if (date >= Duration(step.start_ns) / 1s && date <= Duration(step.end_ns) / 1s)
-        correction = std::max(correction, Duration(step.size_ns));
-    }
-    return date + correction / 1s;
-  }
 };
 
 struct TruckStatus {

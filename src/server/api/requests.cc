@@ -7,6 +7,7 @@
 #include <algorithm>
 
 #include "base/tagged_codec.h"
+#include "base/time.h"
 #include "server/api/parameter_reader.h"
 
 namespace haul::admin {
@@ -36,6 +37,23 @@ Expected<bool> parse_flag(std::string_view text) {
 Expected<std::uint64_t> parse_unsigned(std::string_view text) {
   if (std::uint64_t value = 0; absl::SimpleAtoi(std::string(text), &value)) return value;
   return make_error(ErrorCause::kInvalidArgument, "{:?} is not an unsigned integer", text);
+}
+
+Expected<std::chrono::milliseconds> parse_age(std::string_view text) {
+  const Expected<std::uint64_t> count = parse_unsigned(text);
+  HAUL_TRY(count);
+  if (*count <= kMaxUnixSeconds * 1000) return std::chrono::milliseconds(*count);
+  return make_error(ErrorCause::kInvalidArgument, "{} exceeds {}", *count, kMaxUnixSeconds * 1000);
+}
+
+Expected<std::int64_t> parse_unix_seconds(std::string_view text) {
+  const Expected<absl::Time> time = parse_time(text);
+  HAUL_TRY(time);
+  return std::clamp<std::int64_t>(absl::ToUnixSeconds(*time), 0, kMaxUnixSeconds);
+}
+
+std::string format_unix_seconds(std::int64_t seconds) {
+  return absl::FormatTime(absl::FromUnixSeconds(seconds), absl::UTCTimeZone());
 }
 
 Expected<std::uint32_t> parse_limit(std::string_view text) {
@@ -129,10 +147,21 @@ Expected<catalog::RemoveQuery> parse_remove_query(QueryParameters parameters) {
   reader.read_optional("keep_exported", query.keep_exported, parse_flag);
   reader.read_optional("hidden", query.includes_hidden, parse_flag);
   reader.read_optional("completion_sequence", query.completion_sequence, parse_unsigned);
-  std::optional<absl::Time> append_time;
-  reader.read_optional("append_time", append_time, parse_time);
-  if (append_time) query.append_unix_seconds = absl::ToUnixSeconds(*append_time);
+  reader.read_optional("append_time", query.append_unix_seconds, parse_unix_seconds);
+  catalog::AgeLimit limit;
+  std::optional<std::chrono::milliseconds> min_age;
+  reader.read_optional("min_age_ms", min_age, parse_age);
+  reader.read_optional("before", limit.before_unix_seconds, parse_unix_seconds);
+  reader.read_optional("trust_dates", limit.trusts_dates, parse_flag);
   HAUL_TRY(reader.finish_reading());
+  if (min_age || limit.before_unix_seconds) {
+    limit.min_age = min_age.value_or(0ms);
+    query.age_limit = limit;
+  } else if ((query.completion_sequence || query.append_unix_seconds) && !limit.trusts_dates) {
+    return make_error(ErrorCause::kInvalidArgument,
+                      "a conditional removal needs the parameter min_age_ms, before or "
+                      "trust_dates; if this is `haul erase`, upgrade it");
+  }
   if (query.filter.sha256 || query.filter.upload_id) return query;
   return make_error(ErrorCause::kInvalidArgument,
                     "a removal needs the parameter sha256 or upload_id");
@@ -177,9 +206,14 @@ QueryParameters to_parameters(const catalog::RemoveQuery& query) {
     parameters.emplace("completion_sequence", std::to_string(*query.completion_sequence));
   }
   if (query.append_unix_seconds) {
-    parameters.emplace(
-        "append_time",
-        absl::FormatTime(absl::FromUnixSeconds(*query.append_unix_seconds), absl::UTCTimeZone()));
+    parameters.emplace("append_time", format_unix_seconds(*query.append_unix_seconds));
+  }
+  if (const std::optional<catalog::AgeLimit>& limit = query.age_limit) {
+    parameters.emplace("min_age_ms", std::to_string(limit->min_age.count()));
+    if (limit->before_unix_seconds) {
+      parameters.emplace("before", format_unix_seconds(*limit->before_unix_seconds));
+    }
+    if (limit->trusts_dates) parameters.emplace("trust_dates", "true");
   }
   return parameters;
 }

@@ -11,7 +11,6 @@
 namespace haul::admin {
 
 inline constexpr std::string_view kStatusPath = "/v1/status";
-inline constexpr std::string_view kClockPath = "/v1/clock";
 inline constexpr std::string_view kTrucksPath = "/v1/trucks";
 inline constexpr std::string_view kUploadsPath = "/v1/uploads";
 inline constexpr std::string_view kUploadPath = "/v1/upload";

@@ -60,6 +60,7 @@ void add_upload(JsonWriter& json, const catalog::CatalogEntry& entry) {
   json.add_time("modification_time", absl::FromUnixNanos(entry.modification_time_ns));
   json.add_unix_time("completion_time", entry.is_replicated ? entry.completion_unix_seconds : 0);
   if (entry.append_unix_seconds != 0) json.add_unix_time("append_time", entry.append_unix_seconds);
+  if (entry.proven_age.count() > 0) json.add_number("proven_age_ms", entry.proven_age.count());
 }
 
 void add_member(JsonWriter& json, const MemberStatus& member) {
@@ -193,18 +194,6 @@ server::HttpResponse make_json_response(const ServerStatus& status) {
   return json.finish_response();
 }
 
-server::HttpResponse make_json_response(const ClockStatus& status) {
-  JsonWriter json;
-  json.add_text("time", tls::format_unix_time(status.time));
-  json.add_objects("steps", status.steps, [](JsonWriter& writer, const ClockStep& step) {
-    writer.add_text("start_time", tls::format_unix_time(Duration(step.start_ns) / 1s));
-    writer.add_text("end_time", tls::format_unix_time(Duration(step.end_ns) / 1s));
-    // The readings and this quotient are truncated to seconds.
-    writer.add_number("correction_seconds", Duration(step.size_ns) / 1s + 2);
-  });
-  return json.finish_response();
-}
-
 server::HttpResponse make_json_response(const FleetPage& page) {
   JsonWriter json;
   json.add_objects("trucks", page.page.trucks, add_truck);
@@ -226,6 +215,7 @@ server::HttpResponse make_json_response(const UploadPage& page) {
   json.add_text_or_null("next_cursor",
                         page.next ? format_cursor(*page.next, page.next_page_id) : "");
   if (!page.missing_servers.empty()) json.add_texts("missing_servers", page.missing_servers);
+  if (page.unix_seconds != 0) json.add_unix_time("time", page.unix_seconds);
   return json.finish_response();
 }
 

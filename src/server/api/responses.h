@@ -13,7 +13,6 @@ struct UploadPage : catalog::ListPage {
 };
 
 server::HttpResponse make_json_response(const ServerStatus& status);
-server::HttpResponse make_json_response(const ClockStatus& status);
 server::HttpResponse make_json_response(const FleetPage& page);
 server::HttpResponse make_json_response(const catalog::CatalogEntry& entry);
 server::HttpResponse make_json_response(const UploadPage& page);

@@ -10,7 +10,7 @@ namespace haul::catalog {
 std::int64_t CatalogEntry::get_recording_end_ns() const {
   constexpr std::int64_t kMaxUnixSeconds = Duration::max() / 1s;
   if (modification_time_ns != 0) return modification_time_ns;
-  return Duration(1s * std::clamp<std::int64_t>(get_save_unix_seconds(), 0, kMaxUnixSeconds))
+  return Duration(1s * std::clamp<std::int64_t>(get_save_time().unix_seconds, 0, kMaxUnixSeconds))
       .count();
 }
 

@@ -1,6 +1,7 @@
 // Operator queries on saved uploads, which the coordinator answers from current replicas.
 #pragma once
 
+#include "server/catalog/age_limit.h"
 #include "server/storage/callback.h"
 #include "server/storage/upload_state.h"
 
@@ -32,12 +33,12 @@ struct CatalogEntry {
   std::shared_ptr<Sha256State> read_state;
   // Of an incomplete version: when a server stored its last byte. 0 if unknown.
   std::int64_t append_unix_seconds = 0;
-  std::int64_t recording_start_ns = 0;  // As in UploadState.
+  std::int64_t recording_start_ns = 0;     // As in UploadState.
+  std::chrono::milliseconds proven_age{};  // Only with ListQuery::includes_hidden.
 
   [[nodiscard]] bool is_complete() const { return completion_sequence > 0; }
-  // The time from which its age counts, by a server's clock. 0 if unknown.
-  [[nodiscard]] std::int64_t get_save_unix_seconds() const {
-    return std::max(completion_unix_seconds, append_unix_seconds);
+  [[nodiscard]] SaveTime get_save_time() const {
+    return {proven_age, std::max(completion_unix_seconds, append_unix_seconds)};
   }
   // The modification time, or without one the time of the last byte. 0 if unknown, as is the next.
   [[nodiscard]] std::int64_t get_recording_end_ns() const;
@@ -68,6 +69,7 @@ struct RemoveQuery {
   // Conditions. They still hold for everything that was committed when the tombstone is written.
   std::optional<std::uint64_t> completion_sequence;
   std::optional<std::int64_t> append_unix_seconds;  // CatalogEntry's is not later.
+  std::optional<AgeLimit> age_limit;
 };
 
 struct RemoveResult {
@@ -93,6 +95,7 @@ struct ListPage {
   std::optional<upload::VersionKey> next;  // Empty on the last page.
   // Only with ListQuery::includes_hidden: the servers that may hold further versions.
   std::vector<std::string> missing_servers;
+  std::int64_t unix_seconds = 0;  // Likewise: the cluster's time, read after the ages.
 };
 
 // Errors: kNotFound if certainly absent, kDamaged if no copy of committed bytes is intact, and a

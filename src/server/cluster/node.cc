@@ -121,12 +121,6 @@ std::int64_t Node::estimate_median_unix_seconds() const {
   return estimate_lower_median_unix_seconds(components_->context);
 }
 
-std::int64_t Node::estimate_completion_unix_seconds() const {
-  return estimate_save_unix_seconds(components_->context);
-}
-
-bool Node::has_clock_majority() const { return cluster::has_clock_majority(components_->context); }
-
 std::uint64_t Node::merge_restore_sequence(std::uint64_t sequence) {
   return components_->context.condition.merge_restore_sequence(sequence);
 }

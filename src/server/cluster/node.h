@@ -64,9 +64,6 @@ class Node final : public Task, public catalog::Coordinator {
   std::uint64_t merge_restore_sequence(std::uint64_t sequence) override;
   void set_rebuilding(bool is_rebuilding) override;
 
-  // The date that a completion would get now.
-  [[nodiscard]] std::int64_t estimate_completion_unix_seconds() const;
-  [[nodiscard]] bool has_clock_majority() const;
   // Thread-safe. See ingest::RouteFinder.
   [[nodiscard]] ingest::Route find_route(const std::string& truck,
                                          ingest::SessionActivity activity) const;

@@ -4,6 +4,7 @@
 
 #include <algorithm>
 
+#include "os/runtime/boot_clock.h"
 #include "os/runtime/thread_disk.h"
 
 namespace haul::server {
@@ -57,10 +58,10 @@ Expected<std::unique_ptr<Backend>> Backend::open(runtime::EventLoop& loop, const
   backend->marker_ = *marker;
   storage::StoreConfig store_config = settings.store;
   store_config.directory_fault = marker->find_mismatch(!settings.cluster.is_enabled());
-  backend->has_directory_fault_ = store_config.directory_fault.has_value();
-  auto store =
-      storage::Store::open(store_config, *backend->disk_, backend->random_, runtime::read_clock(),
-                           [](TimePoint /*now*/) { return tls::read_system_clock().seconds; });
+  auto store = storage::Store::open(
+      store_config, *backend->disk_, backend->random_, runtime::read_clock(),
+      [](TimePoint /*now*/) { return tls::read_system_clock().seconds; },
+      [](TimePoint /*now*/) { return runtime::read_raw_clock(); });
   HAUL_TRY(store);
   backend->store_ = std::move(*store);
   backend->store_task_ = loop.add_task(*backend->store_);
@@ -169,11 +170,6 @@ void Backend::apply_settings(const Settings& settings, const tls::CredentialsPtr
 ingest::Route Backend::find_route(const std::string& truck,
                                   ingest::SessionActivity activity) const {
   return cluster_->get_node().find_route(truck, activity);
-}
-
-std::optional<tls::UnixTime> Backend::estimate_save_time() const {
-  if (has_directory_fault_ || !cluster_->get_node().get_cluster_id()) return std::nullopt;
-  return cluster_->get_node().estimate_completion_unix_seconds();
 }
 
 std::shared_ptr<const cluster::Placement> Backend::get_placement() const {

@@ -30,15 +30,6 @@ class Backend {
   [[nodiscard]] bool is_single() const { return is_single_; }
   [[nodiscard]] ingest::Route find_route(const std::string& truck,
                                          ingest::SessionActivity activity) const;
-  // The date that a completion would get now. Empty until the data directory is accepted.
-  [[nodiscard]] std::optional<tls::UnixTime> estimate_save_time() const;
-  // Of the known clocks.
-  [[nodiscard]] tls::UnixTime estimate_lower_median_time() const {
-    return cluster_->get_node().estimate_median_unix_seconds();
-  }
-  [[nodiscard]] bool has_clock_majority() const {
-    return is_single_ || cluster_->get_node().has_clock_majority();
-  }
   // Null on a single server, and until a map is known.
   [[nodiscard]] std::shared_ptr<const cluster::Placement> get_placement() const;
   // On a single server, no query arrives and none is answered.
@@ -49,6 +40,7 @@ class Backend {
   [[nodiscard]] storage::StorageStatistics get_storage_statistics() const {
     return store_->get_statistics();
   }
+  void save_uptime() { store_->save_uptime(); }
   [[nodiscard]] bool is_idle() const { return store_->is_idle(); }
   // Adds metrics, and a cause if uploads or queries cannot be served.
   void describe(admin::ServerStatus& status, MetricSet& metrics) const;
@@ -73,7 +65,6 @@ class Backend {
   std::optional<RestoreDetector> restore_detector_;
   runtime::EventLoop::Registration position_timer_;  // Until the store has its whole history.
   bool is_single_ = false;
-  bool has_directory_fault_ = false;
   exporter::Destinations destinations_;
   std::unique_ptr<exporter::Target> former_target_;
   std::unique_ptr<Executor> export_executor_;

@@ -40,20 +40,17 @@ Expected<std::vector<tls::VerifiedCertificate>> verify_truck_certificates(
 }  // namespace
 
 FleetRoutes::FleetRoutes(AdminService& admin, fleet::OrderService& orders, ListingService& listings,
-                         ClockHistoryService& clock_history, const FleetView& view,
-                         const tls::CredentialsPtr& credentials,
+                         const FleetView& view, const tls::CredentialsPtr& credentials,
                          AgentConfigCheck check_agent_config)
     : admin_(admin),
       orders_(orders),
       listings_(listings),
-      clock_history_(clock_history),
       view_(view),
       credentials_(credentials),
       check_agent_config_(std::move(check_agent_config)) {
   const auto add_route = [this](std::string_view method, std::string_view path, auto handle) {
     admin_.add_route({method, path, std::bind_front(handle, this)});
   };
-  add_route("GET", admin::kClockPath, &FleetRoutes::get_clock);
   add_route("GET", admin::kSpoolPath, &FleetRoutes::get_spool);
   add_route("POST", admin::kSpoolRefreshPath, &FleetRoutes::refresh_spool);
   add_route("GET", admin::kRequestsPath, &FleetRoutes::list_requests);
@@ -63,12 +60,6 @@ FleetRoutes::FleetRoutes(AdminService& admin, fleet::OrderService& orders, Listi
   add_route("GET", admin::kConfigurationPath, &FleetRoutes::get_configuration);
   add_route("PUT", admin::kConfigurationPath, &FleetRoutes::set_configuration);
   add_route("POST", admin::kCertificatesPath, &FleetRoutes::deliver_certificates);
-}
-
-Expected<> FleetRoutes::get_clock(const Exchange& exchange) {
-  HAUL_TRY(admin::parse_status_request(exchange.parameters));
-  clock_history_.read_status(admin_.make_json_responder<admin::ClockStatus>(exchange.respond));
-  return {};
 }
 
 Expected<> FleetRoutes::get_spool(const Exchange& exchange) {

@@ -3,7 +3,6 @@
 
 #include "server/fleet/order_service.h"
 #include "server/service/admin_service.h"
-#include "server/service/clock_history_service.h"
 #include "server/service/listing_service.h"
 #include "server/service/service.h"
 
@@ -14,13 +13,12 @@ class FleetRoutes {
  public:
   // Adds its routes to `admin`.
   FleetRoutes(AdminService& admin, fleet::OrderService& orders, ListingService& listings,
-              ClockHistoryService& clock_history, const FleetView& view,
-              const tls::CredentialsPtr& credentials, AgentConfigCheck check_agent_config);
+              const FleetView& view, const tls::CredentialsPtr& credentials,
+              AgentConfigCheck check_agent_config);
 
  private:
   using Exchange = AdminService::Exchange;
 
-  Expected<> get_clock(const Exchange& exchange);
   Expected<> get_spool(const Exchange& exchange);
   Expected<> refresh_spool(const Exchange& exchange);
   Expected<> list_requests(const Exchange& exchange);
@@ -34,7 +32,6 @@ class FleetRoutes {
   AdminService& admin_;
   fleet::OrderService& orders_;
   ListingService& listings_;
-  ClockHistoryService& clock_history_;
   const FleetView& view_;
   const tls::CredentialsPtr& credentials_;  // A reload replaces the pointer.
   AgentConfigCheck check_agent_config_;

@@ -38,7 +38,6 @@ FleetService::FleetService(runtime::EventLoop& loop, Backend& backend,
       orders_(documents_.get_store().get_table(), documents_.get_replicator(), random_,
               [this] { return read_order_clock(trucks_.get_clock()); }),
       clock_service_(loop, peers_, trucks_.get_clock()),
-      clock_history_(loop, backend_, documents_, server_name_),
       listings_(loop, data_directory / "listings", peers_, trucks_.get_clock()),
       reports_(loop, data_directory / "trucks", peers_, trucks_, orders_),
       refill_(peers_, trucks_, listings_, [this] { reports_.start_snapshot(); }),
@@ -127,7 +126,6 @@ void FleetService::answer_query(Bytes request, QueryResponder respond) {
     if (const auto* revocations = std::get_if<fleet::RevocationRequest>(&document_query->request)) {
       return respond(encode_tagged(access_.get_revocations().handle_request(*revocations)));
     }
-    clock_history_.record_reading();  // The peer may be reading the steps for an erasure.
     documents_.answer_query(std::move(*document_query), std::move(respond));
   } else if (auto* listing_query = std::get_if<ListingQuery>(&*query)) {
     listings_.answer_query(std::move(*listing_query), std::move(respond));

@@ -3,7 +3,6 @@
 
 #include "server/fleet/order_gate.h"
 #include "server/service/backend.h"
-#include "server/service/clock_history_service.h"
 #include "server/service/clock_service.h"
 #include "server/service/document_service.h"
 #include "server/service/fleet_view.h"
@@ -36,7 +35,6 @@ class FleetService final : private Task {
   [[nodiscard]] bool is_refilling() const { return refill_.count_pending_peers() > 0; }
   [[nodiscard]] fleet::OrderService& get_orders() { return orders_; }
   [[nodiscard]] ListingService& get_listings() { return listings_; }
-  [[nodiscard]] ClockHistoryService& get_clock_history() { return clock_history_; }
   [[nodiscard]] const FleetView& get_view() const { return view_; }
   // Without this server.
   [[nodiscard]] std::vector<std::string> list_replicas(const std::string& truck) const;
@@ -78,7 +76,6 @@ class FleetService final : private Task {
   fleet::AccessControl access_;
   fleet::OrderService orders_;
   ClockService clock_service_;
-  ClockHistoryService clock_history_;
   ListingService listings_;
   ReportService reports_;
   RefillService refill_;

@@ -130,8 +130,7 @@ class Service {
           fleet_->get_access().authorize_holder(loop_.get_time(), client, std::move(callback));
         },
         settings.startup.data_directory / "access.log");
-    fleet_routes_.emplace(*admin_, fleet_->get_orders(), fleet_->get_listings(),
-                          fleet_->get_clock_history(), fleet_->get_view(),
+    fleet_routes_.emplace(*admin_, fleet_->get_orders(), fleet_->get_listings(), fleet_->get_view(),
                           configuration_.credentials, std::move(check_agent_config));
 
     auto host = runtime::ServerHost::open(make_host_options(settings));
@@ -167,6 +166,7 @@ class Service {
     loop_.run();
     spdlog::info("stopping");
     is_stopping_ = true;
+    backend_->save_uptime();
     // Shared, because the wait below may end before the shards answer.
     const auto are_sessions_closed = std::make_shared<bool>(false);
     visit_shards([](Shard& shard) { shard.begin_stop(); },

@@ -11,6 +11,8 @@ struct UploadRecord {
   UploadState state;  // The part that replicas exchange.
   Copy copy;
   std::int64_t update_unix_seconds = 0;  // When the copy last grew. Never used for ordering.
+  // The store's uptime at which the state's AgeMarker had age 0. Negative for an earlier time.
+  std::int64_t age_anchor_ns = 0;
 
   bool operator==(const UploadRecord&) const = default;
 };

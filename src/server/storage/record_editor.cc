@@ -179,6 +179,24 @@ void RecordEditor::merge_state(upload::VersionKey key, UploadState state, bool i
   if (seal) upload.queued_seal_size = seal->size;
 }
 
+void RecordEditor::merge_age(upload::VersionKey key, const AgeMarker& marker, Duration age,
+                             Callback<UploadRecord> callback) {
+  const auto edit = [this, marker, age](ActiveUpload& upload) {
+    const UploadRecord& record = upload.stored.record;
+    const Duration uptime = parts_.records.get_uptime();
+    // On a full disk it only joins a change that has claimed the reserve.
+    if (marker.kind != AgeMarker::Kind::kAbsent && get_age_marker(record.state) == marker &&
+        should_adopt_age(compute_age(record, uptime), age) &&
+        (upload.is_dirty || !parts_.index.is_reserve_missing())) {
+      StoredRecord stored = upload.stored;
+      stored.record.age_anchor_ns = (uptime - std::min(age, kMaxProvenAge)).count();
+      uploads_.write_record(upload, std::move(stored));
+    }
+    return Expected<>();
+  };
+  enqueue_edit(std::move(key), false, edit, std::move(callback));
+}
+
 void RecordEditor::erase_record(upload::VersionKey key, Callback<> callback) {
   const auto edit = [this](ActiveUpload& upload) {
     free_copy(upload, {.record = {.key = upload.get_key()}}, DropReason::kHandedOff);

@@ -16,6 +16,8 @@ class RecordEditor {
   // With `is_missed`, it is RecordStore::merge_missed_state().
   void merge_state(upload::VersionKey key, UploadState state, bool is_missed,
                    Callback<UploadRecord> callback);
+  void merge_age(upload::VersionKey key, const AgeMarker& marker, Duration age,
+                 Callback<UploadRecord> callback);
   void erase_record(upload::VersionKey key, Callback<> callback);
   void mark_processed(UploadRecord record, Callback<> callback);
   void mark_unprocessed(upload::VersionKey key, Callback<> callback);

@@ -5,7 +5,7 @@
 #include <vector>
 
 #include "server/storage/callback.h"
-#include "server/storage/record.h"
+#include "server/storage/proven_age.h"
 
 namespace haul::storage {
 
@@ -55,6 +55,10 @@ class RecordStore {
   // it may use more of the reserve.
   virtual void merge_missed_state(upload::VersionKey key, UploadState state,
                                   Callback<UploadRecord> callback) = 0;
+  // Adopts the age that another server has measured, if the record has `marker` and
+  // should_adopt_age(). It shares the sync of a merge that directly precedes it.
+  virtual void merge_age(upload::VersionKey key, AgeMarker marker, Duration age,
+                         Callback<UploadRecord> callback) = 0;
   // Forgets the version, tombstone included: for a server that is no longer one of its replicas.
   virtual void erase_record(upload::VersionKey key, Callback<> callback) = 0;
   // Takes the record out of kUnprocessed and kPartial, if it still equals `record`.
@@ -66,6 +70,8 @@ class RecordStore {
   virtual void add_observer(std::function<void(const UploadRecord&)> observer) = 0;
   // Rises with every durable change, also across restarts of the same disk.
   [[nodiscard]] virtual std::uint64_t get_change_sequence() const = 0;
+  // How long this store has been open at least, over all its starts. See compute_age().
+  [[nodiscard]] virtual Duration get_uptime() const = 0;
   // Of all ordinals that this disk has stored for `truck`, or is about to, erased ones included.
   [[nodiscard]] virtual std::uint64_t get_highest_epoch(const std::string& truck) const = 0;
 };

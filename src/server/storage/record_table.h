@@ -24,7 +24,11 @@ class RecordTable {
   void count_change(const StoredRecord& old_value, const StoredRecord& new_value);
   // Call it before Index::process(), so that the totals are atomic with the records.
   void write_totals();
+  void request_totals_write() { has_changed_totals_ = true; }
   std::uint64_t allocate_copy_id();
+  // It is written with each change of a record, so no durable anchor exceeds the durable uptime.
+  void add_uptime(Duration advance) { totals_.uptime_ns += advance.count(); }
+  [[nodiscard]] Duration get_uptime() const { return Duration(totals_.uptime_ns); }
   // True if the index may have entries of KeyKind::kPurge that it lacked at the last call.
   bool take_purge_request() { return std::exchange(is_purge_requested_, false); }
 

@@ -33,7 +33,7 @@ struct StoredRecord {
   [[nodiscard]] bool is_member(RecordSet set) const;
 
   HAUL_FIELDS(record.state, record.copy.state, record.update_unix_seconds, copy_id, is_processed,
-              padding_bytes)
+              padding_bytes, record.age_anchor_ns)
   bool operator==(const StoredRecord&) const = default;
 };
 
@@ -83,11 +83,12 @@ struct StoreTotals {
   std::uint64_t export_lost_count = 0;
   std::uint64_t damaged_count = 0;
   std::uint64_t stored_bytes = 0;
+  std::int64_t uptime_ns = 0;  // See UptimeCounter.
 
   void count_record(const StoredRecord& stored, Sign sign);
 
   HAUL_FIELDS(last_copy_id, complete_count, partial_count, exported_count, export_lost_count,
-              damaged_count, stored_bytes)
+              damaged_count, stored_bytes, uptime_ns)
 };
 
 KeyKind get_key_kind(RecordSet set);

@@ -7,6 +7,7 @@
 #include "server/storage/record_editor.h"
 #include "server/storage/scrubber.h"
 #include "server/storage/tail_purger.h"
+#include "server/storage/uptime_counter.h"
 
 namespace haul::storage {
 namespace {
@@ -17,12 +18,13 @@ constexpr std::uint64_t kMinJournalBytes = 256 * kKibibyte;
 class DiskStore final : public Store {
  public:
   DiskStore(const StoreConfig& config, Disk& disk, RecoveredIndex recovered, TimePoint now,
-            WallClock wall_clock)
+            WallClock wall_clock, RawClock raw_clock)
       : config_(config),
         file_system_(disk.get_file_system()),
         wall_clock_(std::move(wall_clock)),
         jobs_(disk, now),
-        index_(jobs_, file_system_, errors_, config_, std::move(recovered)) {}
+        index_(jobs_, file_system_, errors_, config_, std::move(recovered)),
+        uptime_(index_, records_, std::move(raw_clock), now) {}
 
   Expected<> load(DiskSpace space, bool is_migrated) {
     HAUL_TRY(records_.load());
@@ -35,6 +37,7 @@ class DiskStore final : public Store {
   }
 
   void process(TimePoint now) override {
+    uptime_.process(now);
     committer_.set_unix_seconds(wall_clock_(now));
     do {
       jobs_.run_callbacks(now);
@@ -56,7 +59,7 @@ class DiskStore final : public Store {
     return std::min({index_.get_next_deadline(), writers_.get_next_deadline(),
                      committer_.get_next_deadline(), data_log_.get_next_deadline(),
                      reader_.get_next_deadline(), scrubber_.get_next_deadline(),
-                     purger_.get_next_deadline()});
+                     purger_.get_next_deadline(), uptime_.get_next_deadline()});
   }
 
   void find_record(upload::VersionKey key, Callback<UploadRecord> callback) override {
@@ -90,6 +93,10 @@ class DiskStore final : public Store {
                           Callback<UploadRecord> callback) override {
     editor_.merge_state(std::move(key), std::move(state), /*is_missed=*/true, std::move(callback));
   }
+  void merge_age(upload::VersionKey key, AgeMarker marker, Duration age,
+                 Callback<UploadRecord> callback) override {
+    editor_.merge_age(std::move(key), marker, age, std::move(callback));
+  }
   void erase_record(upload::VersionKey key, Callback<> callback) override {
     editor_.erase_record(std::move(key), std::move(callback));
   }
@@ -105,6 +112,7 @@ class DiskStore final : public Store {
   [[nodiscard]] std::uint64_t get_change_sequence() const override {
     return index_.get_durable_sequence();
   }
+  [[nodiscard]] Duration get_uptime() const override { return records_.get_uptime(); }
   [[nodiscard]] std::uint64_t get_highest_epoch(const std::string& truck) const override {
     return records_.get_truck_usage(truck).highest_epoch;
   }
@@ -167,9 +175,10 @@ class DiskStore final : public Store {
   [[nodiscard]] bool needs_space(const std::string& truck) const override {
     return admission_.needs_space(truck);
   }
+  void save_uptime() override { uptime_.request_save(); }
   [[nodiscard]] bool is_idle() const override {
     return counters_.buffered_bytes == 0 && index_.is_idle() && !index_.is_writing_sequence() &&
-           !has_immediate_work();
+           !has_immediate_work() && !uptime_.is_save_requested();
   }
 
   [[nodiscard]] StorageStatistics get_statistics() const override {
@@ -248,6 +257,7 @@ class DiskStore final : public Store {
   DiskErrorLog errors_{jobs_, counters_};
   Index index_;
   RecordTable records_{index_};
+  UptimeCounter uptime_;
   MetadataTable metadata_{jobs_, index_};
   DataLog data_log_{jobs_, file_system_, index_, config_};
   mutable Admission admission_{jobs_, file_system_, index_, records_, config_};
@@ -276,7 +286,8 @@ Expected<std::unique_ptr<Store>> Store::open(const StoreConfig& config, Disk& di
 
 Expected<std::unique_ptr<Store>> Store::open(const StoreConfig& config, Disk& disk,
                                              RandomSource& random, TimePoint now,
-                                             WallClock wall_clock) {
+                                             WallClock wall_clock, RawClock raw_clock) {
+  if (!raw_clock) raw_clock = [](TimePoint time) { return time.time_since_epoch(); };
   if (!config.directory_fault) HAUL_TRY(migrate_directory(disk.get_file_system(), config));
   Expected<RecoveredIndex> recovered = recover_index(disk.get_file_system(), config, random);
   HAUL_TRY(recovered);
@@ -288,7 +299,7 @@ Expected<std::unique_ptr<Store>> Store::open(const StoreConfig& config, Disk& di
       config.journal_bytes, std::max(get_free_space_margin(config, *space) / 4, kMinJournalBytes));
   const bool is_migrated = recovered->format.migrated_sequence > 0;
   auto store = std::make_unique<DiskStore>(sized_config, disk, std::move(*recovered), now,
-                                           std::move(wall_clock));
+                                           std::move(wall_clock), std::move(raw_clock));
   HAUL_TRY(store->load(*space, is_migrated));
   return store;
 }

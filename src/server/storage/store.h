@@ -19,13 +19,15 @@ class Store : public Task, public RecordStore, public CopyStore, public Metadata
  public:
   // Returns the Unix time in seconds. It is read at each use, since the clock may be set.
   using WallClock = std::function<std::int64_t(TimePoint now)>;
+  // Returns CLOCK_MONOTONIC_RAW, which NTP does not slew. Without one, `now` is used.
+  using RawClock = std::function<Duration(TimePoint now)>;
 
   // Blocks while it recovers the directory, migrates it from format 1, or formats an empty one.
   // Fails with kDamaged if the index is, and with kUnsupportedVersion for a later format. `disk`
   // must outlive the store.
   static Expected<std::unique_ptr<Store>> open(const StoreConfig& config, Disk& disk,
                                                RandomSource& random, TimePoint now,
-                                               WallClock wall_clock);
+                                               WallClock wall_clock, RawClock raw_clock = nullptr);
   // For virtual time: the wall clock is `unix_seconds` at `now`, and is never set.
   static Expected<std::unique_ptr<Store>> open(const StoreConfig& config, Disk& disk,
                                                RandomSource& random, TimePoint now,
@@ -43,6 +45,8 @@ class Store : public Task, public RecordStore, public CopyStore, public Metadata
       std::uint64_t threshold_bytes) const = 0;
   // An upload was refused lately for lack of space, or for the quota of `truck`.
   [[nodiscard]] virtual bool needs_space(const std::string& truck) const = 0;
+  // For a graceful stop. Otherwise a restart loses up to a minute of each version's age.
+  virtual void save_uptime() = 0;
   // False while received bytes or changes are not yet durable; for a graceful stop.
   [[nodiscard]] virtual bool is_idle() const = 0;
 };

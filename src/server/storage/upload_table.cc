@@ -65,6 +65,9 @@ void UploadTable::write_record(ActiveUpload& upload, StoredRecord stored) {
   UploadRecord& record = stored.record;
   if (record.state.seal && !record.state.is_removed()) record.copy.apply_seal(*record.state.seal);
   if (stored == upload.stored) return;
+  if (is_new_save(upload.stored.record.state, record.state)) {
+    record.age_anchor_ns = parts_.records.get_uptime().count();
+  }
   HAUL_CHECK(is_valid_transition(upload.get_copy(), record.copy));
   HAUL_CHECK(record.copy.is_absent() || !record.state.is_removed());
   HAUL_CHECK((stored.copy_id != 0) == (record.copy.get_stored_size() > 0));

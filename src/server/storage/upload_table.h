@@ -31,7 +31,7 @@ class UploadTable {
   // Destroys `upload` if nothing uses it.
   void release_upload(ActiveUpload& upload);
 
-  // Replaces the record, after comparing its copy with its Seal.
+  // Replaces the record, after comparing its copy with its Seal. A new save restarts its age.
   void write_record(ActiveUpload& upload, StoredRecord stored);
   // Call it before each Index::process(). A small file's bytes and Seal thus make one index entry.
   void write_dirty_records();

@@ -3,7 +3,6 @@
 HAUL names the binary. Exit codes: 0, correct behaviour; 1, the bug; 2, an error of the script.
 --control omits the trigger, and --logs prints the end of each process's log.
 """
-import glob
 import json
 import os
 import shutil
@@ -396,52 +395,6 @@ class Cluster:
             *arguments,
             timeout_s=timeout_s,
         )
-
-
-def make_clock_environment(offset):
-    [library_path] = glob.glob("/usr/lib/*/faketime/libfaketimeMT.so.1")
-    return {
-        "LD_PRELOAD": library_path,
-        "FAKETIME": offset,
-        "FAKETIME_DONT_FAKE_MONOTONIC": "1",
-        "FAKETIME_FORCE_MONOTONIC_FIX": "0",
-        "NO_FAKE_STAT": "1",
-    }
-
-
-def save_file_with_clocks(directory, name, clock_offsets):
-    """Saves `name` while only two servers run, and reboots the cluster with correct clocks."""
-    # The certificates must be valid by a slow clock.
-    issuer_environment = make_clock_environment("-3d")
-    os.environ.update(issuer_environment)
-    cluster = Cluster(directory)
-    cluster.get_credentials("truck", "truck-1")
-    for variable in issuer_environment:
-        del os.environ[variable]
-    cluster.start()
-    agent = cluster.create_agent(servers=cluster.servers[:2]).start()
-
-    def save_file(file_name):
-        path = agent.spool_directory / file_name
-        os.rename(cluster.write_source(file_name, os.urandom(1000)), path)
-        require_condition(lambda: not path.exists(), 120, f"the upload of {file_name}")
-
-    save_file("first")  # The agent reserves its epoch before the outage.
-    for server in cluster.servers:
-        server.stop()
-    for server, offset in zip(cluster.servers[:2], clock_offsets, strict=True):
-        server.environment = make_clock_environment("+0" if IS_CONTROL else offset)
-        server.start()
-    save_file(name)
-    agent.stop()
-    for server in cluster.servers[:2]:
-        server.stop()
-        server.environment = {}
-    boot_id_path = cluster.write_source("boot_id", b"next-boot\n")
-    subprocess.run(["mount", "--bind", boot_id_path, "/proc/sys/kernel/random/boot_id"], check=True)
-    cluster.start()
-    cluster.wait_for_repair()
-    return cluster
 
 
 def run_isolated(function):

@@ -155,7 +155,9 @@ struct CopyStatus {
   // As a current replica, it has seen a quorum read require no more than it stores. Only a handoff
   // uses this instead of required_size.
   bool is_size_dropped = false;
-  HAUL_FIELDS(state, stored_size, required_size, intact_size, damaged_copy_size, is_size_dropped)
+  std::int64_t age_ns = 0;  // See storage/proven_age.h.
+  HAUL_FIELDS(state, stored_size, required_size, intact_size, damaged_copy_size, is_size_dropped,
+              age_ns)
 };
 
 // Answered once `state` is durable, and the repair has ended or has run for a while.
@@ -206,7 +208,8 @@ struct ChangesRequest {
 struct Change {
   VersionKey key;
   UploadState state;
-  HAUL_FIELDS(key, state)
+  std::int64_t age_ns = 0;  // See storage/proven_age.h.
+  HAUL_FIELDS(key, state, age_ns)
 };
 
 struct KnownIncarnation {

@@ -305,8 +305,9 @@ class ListOperation final : public Operation {
 };
 
 void collect_pages(Context& context, const ListRequest& request, const GoalSelector& select_goal,
-                   VersionPage result, Callback<VersionPage> callback) {
-  auto handle_page = [&context, next_request = request, select_goal, result = std::move(result),
+                   VersionPage result, Callback<VersionPage> callback, ListScope scope) {
+  auto handle_page = [&context, scope, next_request = request, select_goal,
+                      result = std::move(result),
                       callback = std::move(callback)](Expected<VersionPage> page) mutable {
     if (!page) return callback(make_unexpected(page.error()));
     std::ranges::move(page->versions, std::back_inserter(result.versions));
@@ -317,9 +318,10 @@ void collect_pages(Context& context, const ListRequest& request, const GoalSelec
     }
     if (!page->next) return callback(std::move(result));
     next_request.after = page->next;
-    collect_pages(context, next_request, select_goal, std::move(result), std::move(callback));
+    collect_pages(context, next_request, select_goal, std::move(result), std::move(callback),
+                  scope);
   };
-  list_page(context, request, select_goal, std::move(handle_page));
+  list_page(context, request, select_goal, std::move(handle_page), scope);
 }
 
 bool awaits_peer_check(const Context& context) {
@@ -355,6 +357,18 @@ class PeerCheckWait final : public Operation {
 
 }  // namespace
 
+catalog::CatalogEntry make_hidden_entry(const ListedVersion& version) {
+  const UploadState& state = version.committed.state;
+  catalog::CatalogEntry entry =
+      catalog::make_catalog_entry(version.key, state, state.get_known_size());
+  entry.is_removed = state.is_removed();
+  if (entry.is_removed && !state.completions.empty()) {
+    entry.completion_unix_seconds = state.completions.back().unix_seconds;
+  }
+  entry.proven_age = std::chrono::floor<std::chrono::milliseconds>(version.committed.age);
+  return entry;
+}
+
 void list_page(Context& context, ListRequest request, GoalSelector select_goal,
                Callback<VersionPage> callback, ListScope scope) {
   auto start_listing = [&context, request = std::move(request),
@@ -371,10 +385,11 @@ void list_page(Context& context, ListRequest request, GoalSelector select_goal,
 }
 
 void list_versions(Context& context, std::string truck, std::string name,
-                   const GoalSelector& select_goal, Callback<VersionPage> callback) {
+                   const GoalSelector& select_goal, Callback<VersionPage> callback,
+                   ListScope scope) {
   collect_pages(
       context, {.truck = std::move(truck), .name = std::move(name), .limit = storage::kMaxPageSize},
-      select_goal, {}, std::move(callback));
+      select_goal, {}, std::move(callback), scope);
 }
 
 }  // namespace haul::cluster

@@ -1,6 +1,7 @@
 // Lists versions, tombstones included, from two current replicas of each partition.
 #pragma once
 
+#include "server/catalog/catalog.h"
 #include "server/cluster/quorum/sync_operation.h"
 
 namespace haul::cluster {
@@ -11,6 +12,9 @@ struct ListedVersion {
   // If set, `committed` is on one replica only, and this is why no other has taken it.
   std::optional<Error> write_back_failure;
 };
+
+// As a list with hidden versions shows it, and as the conditions of a removal test it.
+catalog::CatalogEntry make_hidden_entry(const ListedVersion& version);
 
 struct VersionPage {
   std::vector<ListedVersion> versions;
@@ -38,6 +42,7 @@ void list_page(Context& context, ListRequest request, GoalSelector select_goal,
 
 // Returns every selected version of one name, as one page.
 void list_versions(Context& context, std::string truck, std::string name,
-                   const GoalSelector& select_goal, Callback<VersionPage> callback);
+                   const GoalSelector& select_goal, Callback<VersionPage> callback,
+                   ListScope scope = ListScope::kQuorum);
 
 }  // namespace haul::cluster

@@ -48,20 +48,27 @@ void limit_page_size(storage::ScanPage& page) {
 }
 
 void LocalCopies::merge_state(const VersionKey& key, UploadState state,
-                              Callback<MergeResult> callback) {
-  auto merge_if_new = [this, state = std::move(state),
+                              Callback<MergeResult> callback, Duration age) {
+  auto merge_if_new = [this, age, state = std::move(state),
                        callback = std::move(callback)](Expected<UploadRecord> record) mutable {
     if (!record) return callback(make_unexpected(record.error()));
-    if (includes_state(record->state, state)) return callback(MergeResult{std::move(*record)});
+    const storage::AgeMarker marker = storage::get_age_marker(state);
+    const bool has_marker = storage::get_age_marker(record->state) == marker;
+    const bool adopts_age = storage::should_adopt_age(
+        has_marker ? storage::compute_age(*record, context_.store.get_uptime()) : Duration(), age);
+    const bool is_new = !includes_state(record->state, state);
+    if (!is_new && !(has_marker && adopts_age)) return callback(MergeResult{std::move(*record)});
+    auto report_result = context_.defer_callback(
+        [is_new, callback = std::move(callback)](Expected<UploadRecord> merged) {
+          if (!merged) return callback(make_unexpected(merged.error()));
+          callback(MergeResult{std::move(*merged), is_new});
+        });
+    if (!is_new) return context_.store.merge_age(record->key, marker, age, report_result);
     note_merged_size(*record, merge_states(record->state, state).get_known_size());
     const auto merge = is_current(record->key) ? &storage::RecordStore::merge_state
                                                : &storage::RecordStore::merge_missed_state;
-    std::invoke(
-        merge, context_.store, record->key, std::move(state),
-        context_.defer_callback([callback = std::move(callback)](Expected<UploadRecord> merged) {
-          if (!merged) return callback(make_unexpected(merged.error()));
-          callback(MergeResult{std::move(*merged), true});
-        }));
+    std::invoke(merge, context_.store, record->key, std::move(state), std::move(report_result));
+    if (adopts_age) context_.store.merge_age(record->key, marker, age, [](const auto&) {});
   };
   context_.store.find_record(key, context_.defer_callback(std::move(merge_if_new)));
 }
@@ -156,7 +163,8 @@ CopyStatus LocalCopies::describe_copy(const UploadRecord& record) const {
       .stored_size = get_stored_size(record),
       .required_size = get_required_size(record),
       .intact_size = std::max(get_usable_size(record.copy), object != nullptr ? object->size : 0),
-      .is_size_dropped = dropped_sizes_.contains(record.key)};
+      .is_size_dropped = dropped_sizes_.contains(record.key),
+      .age_ns = storage::compute_age(record, context_.store.get_uptime()).count()};
   if (const std::uint64_t size = get_copy_or_object_size(record); size > status.intact_size) {
     status.damaged_copy_size = size;
   }

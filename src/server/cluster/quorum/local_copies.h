@@ -30,8 +30,9 @@ class LocalCopies {
   LocalCopies(Context& context, const CatchUpState& catch_up_state)
       : context_(context), catch_up_state_(catch_up_state) {}
 
-  // Merges what another server knows.
-  void merge_state(const VersionKey& key, UploadState state, Callback<MergeResult> callback);
+  // Merges what another server knows. `age` is the one that it has measured for `state`.
+  void merge_state(const VersionKey& key, UploadState state, Callback<MergeResult> callback,
+                   Duration age = {});
   // The store's observer.
   void handle_record(const storage::UploadRecord& record);
   // Call it after a change of the map.

@@ -1,5 +1,6 @@
 #include "server/cluster/quorum/quorum_catalog.h"
 
+#include "server/cluster/core/wall_clocks.h"
 #include "server/cluster/quorum/compared_read.h"
 #include "server/cluster/quorum/list_operation.h"
 #include "server/cluster/quorum/read_operation.h"
@@ -37,12 +38,7 @@ std::vector<CatalogEntry> make_entries_with_hidden(const Versions& versions, boo
           return object.status != storage::ObjectStatus::kDeleted;
         });
     if (!state.is_live() && !may_have_objects) continue;
-    CatalogEntry& entry = entries.emplace_back(
-        catalog::make_catalog_entry(version.key, state, state.get_known_size()));
-    entry.is_removed = state.is_removed();
-    if (entry.is_removed && !state.completions.empty()) {
-      entry.completion_unix_seconds = state.completions.back().unix_seconds;
-    }
+    entries.push_back(make_hidden_entry(version));
   }
   return entries;
 }
@@ -150,7 +146,8 @@ void QuorumCatalog::list_uploads(catalog::ListQuery query, Callback<catalog::Lis
                 includes_hidden
                     ? make_entries_with_hidden(listed.versions, context_.archive != nullptr)
                     : make_entries(listed.versions),
-                listed.next, listed.missing_servers};
+                listed.next, listed.missing_servers,
+                includes_hidden ? estimate_save_unix_seconds(context_) : 0};
           }));
         },
         includes_hidden ? ListScope::kEveryServer : ListScope::kQuorum);

@@ -86,7 +86,8 @@ std::vector<CommittedVersion> ReadQuorum::list_requirements() const {
     UploadState state = merge_states(left->state, right->state);
     const std::uint64_t size = std::min({std::max(left->required_size, right->required_size),
                                          state.get_known_size(), get_size_limit()});
-    versions.push_back({std::move(state), size});
+    const Duration age = find_highest_age(state);
+    versions.push_back({.state = std::move(state), .size = size, .age = age});
   });
   return versions;
 }
@@ -136,6 +137,17 @@ HolderSizes ReadQuorum::list_former_holders() const {
   }
   for (const auto& [server, size] : holder_sizes_) sizes[server] = size;
   return sizes;
+}
+
+Duration ReadQuorum::find_highest_age(const UploadState& state) const {
+  const storage::AgeMarker marker = storage::get_age_marker(state);
+  Duration age{};
+  for (const Source& source : sources_) {
+    if (source.latest && storage::get_age_marker(source.latest->state) == marker) {
+      age = std::max(age, Duration(source.latest->age_ns));
+    }
+  }
+  return age;
 }
 
 std::uint64_t ReadQuorum::get_longest_stored_size() const {

@@ -4,6 +4,7 @@
 #include <map>
 
 #include "server/cluster/quorum/quorum.h"
+#include "server/storage/proven_age.h"
 
 namespace haul::cluster {
 
@@ -12,6 +13,7 @@ struct CommittedVersion {
   UploadState state;  // Without a completion whose bytes were never committed.
   std::uint64_t size = 0;
   std::uint64_t intact_size = 0;  // On both replicas, as far as they know.
+  Duration age{};  // The highest that a source has measured for the marker of `state`.
 };
 
 using HolderSizes = std::map<ServerId, std::uint64_t>;
@@ -59,6 +61,7 @@ class ReadQuorum {
   [[nodiscard]] std::vector<CommittedVersion> list_requirements() const;
   // Raises the sizes to what the quorum holds.
   [[nodiscard]] bool find_holders(CommittedVersion& version) const;
+  [[nodiscard]] Duration find_highest_age(const UploadState& state) const;
   [[nodiscard]] std::uint64_t get_longest_stored_size() const;
   // No longer prefix can have been committed.
   [[nodiscard]] std::uint64_t get_size_limit() const;

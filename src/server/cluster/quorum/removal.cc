@@ -1,5 +1,6 @@
 #include "server/cluster/quorum/removal.h"
 
+#include "server/cluster/core/wall_clocks.h"
 #include "server/cluster/quorum/list_operation.h"
 
 namespace haul::cluster {
@@ -30,11 +31,16 @@ class Removal : public std::enable_shared_from_this<Removal> {
                  : std::nullopt;
     };
     list_versions(context_, query_.filter.truck, query_.filter.name, select_goal,
-                  std::bind_front(handle_page, shared_from_this()));
+                  std::bind_front(handle_page, shared_from_this()), scope_);
   }
 
   void handle_versions(Expected<VersionPage> page) {
     if (!page) return callback_(make_unexpected(page.error()));
+    // A replica that has not answered may have counted more uptime than the two others.
+    if (!std::ranges::all_of(page->versions, std::bind_front(&Removal::meets_age_limit, this)) &&
+        std::exchange(scope_, ListScope::kEveryServer) == ListScope::kQuorum) {
+      return read_versions();
+    }
     versions_ = std::move(page->versions);
     // A version that is already removed remains if an earlier call failed to delete its objects.
     std::erase_if(versions_, [&](const ListedVersion& version) {
@@ -63,12 +69,25 @@ class Removal : public std::enable_shared_from_this<Removal> {
     commit_tombstone(0);
   }
 
+  [[nodiscard]] bool meets_age_limit(const ListedVersion& version) const {
+    if (!query_.age_limit) return true;
+    catalog::AgeLimit limit = *query_.age_limit;
+    // The caller has measured min_age as the time since then, and a fence may have taken long.
+    if (limit.before_unix_seconds) {
+      limit.min_age += std::chrono::floor<std::chrono::milliseconds>(context_.now - start_time_);
+    }
+    return limit.check_version(make_hidden_entry(version).get_save_time(),
+                               estimate_save_unix_seconds(context_)) ==
+           catalog::AgeVerdict::kSelected;
+  }
+
   [[nodiscard]] bool meets_conditions(const ListedVersion& version) const {
     const catalog::CatalogEntry entry =
         catalog::make_catalog_entry(version.key, version.committed.state, 0);
     // An attempt that began after the fence shows that a truck is still saving the version.
     const auto fence = fences_.find(version.key);
-    return query_.completion_sequence.value_or(entry.completion_sequence) ==
+    return meets_age_limit(version) &&
+           query_.completion_sequence.value_or(entry.completion_sequence) ==
                entry.completion_sequence &&
            entry.append_unix_seconds <= query_.append_unix_seconds.value_or(INT64_MAX) &&
            (fence == fences_.end() || version.committed.state.latest_attempt <= fence->second);
@@ -78,8 +97,9 @@ class Removal : public std::enable_shared_from_this<Removal> {
   // models/fence.m.
   [[nodiscard]] bool needs_fence(const ListedVersion& version) const {
     const UploadState& state = version.committed.state;
-    return (query_.completion_sequence || query_.append_unix_seconds) && state.is_live() &&
-           state.find_completion(state.latest_attempt) == nullptr && !fences_.contains(version.key);
+    return (query_.completion_sequence || query_.append_unix_seconds || query_.age_limit) &&
+           state.is_live() && state.find_completion(state.latest_attempt) == nullptr &&
+           !fences_.contains(version.key);
   }
 
   void fence_version(const ListedVersion& version) {
@@ -142,13 +162,15 @@ class Removal : public std::enable_shared_from_this<Removal> {
       std::erase_if(versions_, [&](const ListedVersion& own) { return own.key == version.key; });
     }
     if (!versions_.empty()) return callback_(std::move(result_));
-    callback_(make_error(ErrorCause::kNotFound, "{} was opened again during its removal",
+    callback_(make_error(ErrorCause::kUnavailable, "{} was opened again during its removal",
                          describe_filter(query_.filter)));
   }
 
   Context& context_;
   const catalog::RemoveQuery query_;
   Callback<catalog::RemoveResult> callback_;
+  const TimePoint start_time_ = context_.now;
+  ListScope scope_ = ListScope::kQuorum;
   std::vector<ListedVersion> versions_;
   std::map<VersionKey, storage::Attempt> fences_;
   catalog::RemoveResult result_;

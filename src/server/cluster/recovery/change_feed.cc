@@ -43,7 +43,9 @@ void ChangeFeed::add_page(ServerId recipient, storage::ScanPage page, ChangesRep
       truck = &record.key.truck;
       is_truck_shared = is_shared(*truck);
     }
-    if (is_truck_shared) reply.changes.push_back({record.key, std::move(record.state)});
+    if (!is_truck_shared) continue;
+    const Duration age = storage::compute_age(record, context_.store.get_uptime());
+    reply.changes.push_back({record.key, std::move(record.state), age.count()});
   }
   reply.next = page.next;
   if (reply.next && !is_shared(reply.next->truck)) {

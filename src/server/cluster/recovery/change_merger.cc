@@ -3,7 +3,7 @@
 namespace haul::cluster {
 namespace {
 
-constexpr std::size_t kMaxDigestCount = 450'000;  // Per set, which then takes 4.5 MiB.
+constexpr std::size_t kMaxDigestCount = 450'000;  // Per table, which then takes 8.5 MiB.
 // One scan costs less than this many reads of single records.
 constexpr std::ptrdiff_t kMinScannedRunLength = 16;
 
@@ -18,13 +18,18 @@ std::uint64_t ChangeMerger::compute_digest(const VersionKey& key, const UploadSt
 void ChangeMerger::handle_record(const storage::UploadRecord& record) {
   if (context_.config.is_single) return;
   if (digests_[0].size() == kMaxDigestCount) digests_[1] = std::exchange(digests_[0], {});
-  digests_[0].insert(compute_digest(record.key, record.state));
+  digests_[0][compute_digest(record.key, record.state)] = Duration(record.age_anchor_ns);
 }
 
 void ChangeMerger::omit_known_changes(Page& page) {
   std::erase_if(page.changes, [&](const Change& change) {
     const std::uint64_t digest = compute_digest(change.key, change.state);
-    return digests_[0].contains(digest) || digests_[1].contains(digest);
+    return std::ranges::any_of(digests_, [&](const auto& anchors) {
+      const auto anchor = anchors.find(digest);
+      return anchor != anchors.end() &&
+             !storage::should_adopt_age(context_.store.get_uptime() - anchor->second,
+                                        Duration(change.age_ns));
+    });
   });
 }
 
@@ -59,13 +64,14 @@ void ChangeMerger::finish_scan(const std::shared_ptr<Page>& page) {
   omit_known_changes(*page);
   page->pending_count = page->changes.size() + 1;
   for (Change& change : page->changes) {
-    copies_.merge_state(change.key, std::move(change.state),
-                        [this, page](const Expected<LocalCopies::MergeResult>& result) {
-                          context_.counters.merged_change_count +=
-                              result && result->has_changed ? 1 : 0;
-                          if (!result) page->result = make_unexpected(result.error());
-                          finish_merge(*page);
-                        });
+    copies_.merge_state(
+        change.key, std::move(change.state),
+        [this, page](const Expected<LocalCopies::MergeResult>& result) {
+          context_.counters.merged_change_count += result && result->has_changed ? 1 : 0;
+          if (!result) page->result = make_unexpected(result.error());
+          finish_merge(*page);
+        },
+        Duration(change.age_ns));
   }
   finish_merge(*page);
 }

@@ -2,7 +2,7 @@
 // avoids a read of the index for each.
 #pragma once
 
-#include <absl/container/flat_hash_set.h>
+#include <absl/container/flat_hash_map.h>
 
 #include "server/cluster/quorum/local_copies.h"
 
@@ -34,9 +34,9 @@ class ChangeMerger {
 
   Context& context_;
   LocalCopies& copies_;
-  // Of states that this disk has had, and therefore still includes. The first set fills, and then
-  // replaces the second.
-  std::array<absl::flat_hash_set<std::uint64_t>, 2> digests_;
+  // Of states that this disk has had, and therefore still includes, each with its age anchor. The
+  // first table fills, and then replaces the second.
+  std::array<absl::flat_hash_map<std::uint64_t, Duration>, 2> digests_;
   Buffer encoded_state_;
 };
 
