@@ -24,7 +24,8 @@ ClusterFaults::ClusterFaults(SimulatedCluster& cluster, FaultTimeline& timeline,
       end_(end),
       timeline_(timeline),
       random_(timeline.get_random()),
-      mean_interval_(draw_log_uniform(random_, 200ms, 3s)) {
+      mean_interval_(draw_log_uniform(random_, 200ms, 3s)),
+      clock_faults_(cluster, timeline, end, [this](std::size_t index) { cut_power(index); }) {
   // Each run uses a random subset of the kinds, so that rare combinations repeat within it.
   const double kind_share = draw_choice(random_, {0.15, 0.4});
   while (injectors_.size() < 2) {
@@ -162,12 +163,14 @@ void ClusterFaults::crash_server(std::size_t index) {
                         [this, index] { restart_server(index); });
 }
 
+void ClusterFaults::cut_power(std::size_t index) {
+  cluster_.crash_server(index, CrashKind::kPowerLoss);
+  timeline_.begin_fault(get_server_name(index) + " loses power",
+                        [this, index] { restart_server(index); });
+}
+
 void ClusterFaults::cut_all_power(std::size_t /*index*/) {
-  for (std::size_t index = 0; index < started_server_count_; ++index) {
-    cluster_.crash_server(index, CrashKind::kPowerLoss);
-    timeline_.begin_fault(get_server_name(index) + " loses power",
-                          [this, index] { restart_server(index); });
-  }
+  for (std::size_t index = 0; index < started_server_count_; ++index) cut_power(index);
 }
 
 void ClusterFaults::restart_in_turn(std::size_t index) {
@@ -261,7 +264,6 @@ void ClusterFaults::degrade_disk(std::size_t index) {
       [this, index] { cluster_.get_server(index).get_disk().get_conditions() = {}; });
 }
 
-// A server reads the wall clock when it starts.
 void ClusterFaults::jump_clock(std::size_t index) {
   const Duration offset = draw_log_uniform(random_, 1s, 10'000h) * draw_choice(random_, {-1, 1});
   timeline_.log_event(fmt::format("the clock of {} is off by {:.0f} s", get_server_name(index),

@@ -4,6 +4,7 @@
 #include <string>
 #include <vector>
 
+#include "tools/simulation/clock_faults.h"
 #include "tools/simulation/fault_timeline.h"
 #include "tools/simulation/simulated_cluster.h"
 
@@ -34,6 +35,7 @@ class ClusterFaults {
   std::size_t select_damaged_server(std::size_t candidate);
 
   void crash_server(std::size_t index);
+  void cut_power(std::size_t index);
   void cut_all_power(std::size_t index);
   void restart_in_turn(std::size_t index);
   void pause_server(std::size_t index);
@@ -63,6 +65,7 @@ class ClusterFaults {
   FaultTimeline& timeline_;
   SeededRandom& random_;
   Duration mean_interval_;
+  ClockFaults clock_faults_;
   std::vector<FaultInjector> injectors_;
   std::vector<cluster::ClusterMap> map_backups_;
   std::map<std::size_t, std::vector<std::shared_ptr<const storage::DiskImage>>> snapshots_;

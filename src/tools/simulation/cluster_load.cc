@@ -11,6 +11,7 @@ ClusterLoad::ClusterLoad(SimulatedCluster& cluster, TimePoint end)
       has_second_writers_(cluster.get_shape().has_second_writers),
       end_(end),
       random_(cluster.get_world().draw_seed()),
+      erasure_random_(cluster.get_shape().seed + end.time_since_epoch() / 1ns),
       removal_probability_(draw_choice(random_, {0.0, 0.02, 0.02, 0.15})),
       current_versions_(cluster.get_shape().truck_count) {
   cluster.set_completion_handler([this](std::size_t index) {
@@ -96,6 +97,7 @@ void ClusterLoad::run_query() {
   if (cluster_.get_world().get_time() >= end_) return;
   cluster_.get_world().get_scheduler().call_after(draw_log_uniform(random_, 5ms, 200ms),
                                                   [this] { run_query(); });
+  if (erasure_random_.draw_bool(cluster_.get_shape().erasure_probability)) run_erasure();
   const std::optional<catalog::VersionFilter> filter = draw_filter();
   if (!filter) return;
   SimulatedServer& server = cluster_.get_server(random_.draw_below(cluster_.get_server_count()));
@@ -112,6 +114,26 @@ void ClusterLoad::run_query() {
   } else {
     reader.get_file(server, {*filter, random_.draw_bool(0.7)});
   }
+}
+
+// The operator's clock is correct. It requests the removal of any version, and the servers decide.
+void ClusterLoad::run_erasure() {
+  const std::vector<upload::VersionKey> keys = cluster_.get_world().get_files().list_keys();
+  if (keys.empty()) return;
+  const upload::VersionKey& key = keys[erasure_random_.draw_below(keys.size())];
+  using std::chrono::milliseconds;
+  catalog::AgeLimit limit{
+      std::chrono::ceil<milliseconds>(draw_log_uniform(erasure_random_, 50ms, 20s))};
+  if (const TimePoint now = cluster_.get_world().get_time(); erasure_random_.draw_bool(0.4)) {
+    const TimePoint cutoff = std::chrono::floor<std::chrono::seconds>(now - limit.min_age);
+    limit = {std::chrono::ceil<milliseconds>(now - cutoff), to_unix_seconds(cutoff)};
+  }
+  SimulatedServer& server =
+      cluster_.get_server(erasure_random_.draw_below(cluster_.get_server_count()));
+  // A paused server would count the limit of `before_unix_seconds` from too late a time.
+  if (server.is_paused()) return;
+  cluster_.get_operator().remove_files(
+      server, {.filter = {key.truck, key.name, std::nullopt, key.upload_id}, .age_limit = limit});
 }
 
 }  // namespace haul::simulation

@@ -1,4 +1,4 @@
-// Uneven random traffic for a simulated cluster: uploads, gets, lists and removes.
+// Uneven random traffic for a simulated cluster: uploads, gets, lists, removes and erasures by age.
 #pragma once
 
 #include <vector>
@@ -22,11 +22,13 @@ class ClusterLoad {
   std::size_t draw_recent_index(std::size_t count);
   std::optional<catalog::VersionFilter> draw_filter();
   void run_query();
+  void run_erasure();
 
   SimulatedCluster& cluster_;
   bool has_second_writers_;
   TimePoint end_;
   SeededRandom random_;
+  SeededRandom erasure_random_;
   double removal_probability_;
   std::vector<std::vector<const SeededFile*>> current_versions_;  // By truck, of its current name.
   std::vector<const SeededFile*> started_files_;

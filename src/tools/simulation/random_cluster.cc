@@ -35,23 +35,26 @@ ClusterShape draw_shape(std::uint64_t seed) {
   SeededRandom random(SeededRandom(seed).draw_u64());
   const std::size_t member_count = draw_choice(random, {1U, 3U, 3U, 4U, 4U, 5U});
   const bool has_archive = random.draw_bool(0.6);
-  return {.seed = seed,
-          .member_count = member_count,
-          .spare_count = member_count == 1 ? 0U : 2U,
-          .truck_count = 2 + random.draw_below(4),
-          .has_second_writers = random.draw_bool(0.5),
-          .agents = draw_agents(random),
-          .shares_first_truck = random.draw_bool(0.5),
-          .truck_rate_mbit = draw_log_uniform(random, 0.5, 3.0),
-          .truck_rtt = draw_log_uniform(random, 5ms, 100ms),
-          .replacement_timeout = draw_log_uniform(random, 4s, 60s),
-          .has_archive = has_archive,
-          .evicts = has_archive && random.draw_bool(0.8),
-          .archive_features = {random.draw_bool(0.5), random.draw_bool(0.5)},
-          .partial_idle_time = draw_log_uniform(random, 1s, 20s),
-          .scrub_interval = draw_log_uniform(random, 3s, 40s),
-          .export_delay = draw_log_uniform(random, 1ms, 2min),
-          .commit_check_probability = 0.03};
+  ClusterShape shape{.seed = seed,
+                     .member_count = member_count,
+                     .spare_count = member_count == 1 ? 0U : 2U,
+                     .truck_count = 2 + random.draw_below(4),
+                     .has_second_writers = random.draw_bool(0.5),
+                     .agents = draw_agents(random),
+                     .shares_first_truck = random.draw_bool(0.5),
+                     .truck_rate_mbit = draw_log_uniform(random, 0.5, 3.0),
+                     .truck_rtt = draw_log_uniform(random, 5ms, 100ms),
+                     .replacement_timeout = draw_log_uniform(random, 4s, 60s),
+                     .has_archive = has_archive,
+                     .evicts = has_archive && random.draw_bool(0.8),
+                     .archive_features = {random.draw_bool(0.5), random.draw_bool(0.5)},
+                     .partial_idle_time = draw_log_uniform(random, 1s, 20s),
+                     .scrub_interval = draw_log_uniform(random, 3s, 40s),
+                     .export_delay = draw_log_uniform(random, 1ms, 2min),
+                     .commit_check_probability = 0.03};
+  shape.has_clock_faults = random.draw_bool(0.4);
+  shape.erasure_probability = draw_choice(random, {0.0, 0.05, 0.3});
+  return shape;
 }
 
 // The synced records of each version, and the spool of each truck, that the first violation names.
@@ -121,11 +124,12 @@ ClusterRunResult run_shape(const ClusterShape& shape) {
 
   const history::History& history = cluster.get_world().get_history();
   return {fmt::format("{} servers, {} trucks, has_archive={} evicts={}\n{}{}{} uploads, {} "
-                      "removes, {} gets, {} lists: {} "
+                      "removes, {} checked erasures by age, {} gets, {} lists: {} "
                       "observations\n",
                       shape.member_count, shape.truck_count, shape.has_archive, shape.evicts,
                       timeline.get_log(), cluster.describe_state() + describe_records(cluster),
-                      history.uploads.size(), history.removes.size(), history.gets.size(),
+                      history.uploads.size(), history.removes.size(),
+                      cluster.get_age_checker().count_checked_erasures(), history.gets.size(),
                       history.lists.size(), observation_count),
           observation_count, cluster.get_world().get_violations()};
 }

@@ -53,6 +53,7 @@ SimulatedCluster::SimulatedCluster(const ClusterShape& shape)
         return !shape_.archive_features.has_reliable_tags &&
                std::ranges::any_of(archive_.find_objects(key, 0), &ArchivedObject::is_damaged);
       }) {
+  operator_.set_removal_observer(std::bind_front(&AgeChecker::record_removal, &age_checker_));
   for (std::size_t index = 0; index < shape.member_count + shape.spare_count; ++index) {
     server_indexes_[cluster::compute_server_id(get_server_name(index))] = index;
     hosts_.emplace_back(world_, make_server_config(index));
@@ -78,7 +79,12 @@ SimulatedServerConfig SimulatedCluster::make_server_config(std::size_t index) {
   config.handle_reservation =
       std::bind_front(&DurabilityChecker::record_reservation, &durability_checker_);
   config.handle_open = std::bind_front(&DurabilityChecker::record_open, &durability_checker_);
-  config.handle_commit = std::bind_front(&DurabilityChecker::check_commit, &durability_checker_);
+  config.handle_arrival = std::bind_front(&AgeChecker::record_arrival, &age_checker_);
+  config.handle_record = std::bind_front(&AgeChecker::record_state, &age_checker_);
+  config.handle_commit = [this](const CommitReport& report) {
+    durability_checker_.check_commit(report);
+    age_checker_.record_commit(report);
+  };
   config.handle_drop =
       std::bind_front(&DurabilityChecker::check_dropped_copy, &durability_checker_, index);
   if (!is_single_server()) {

@@ -6,6 +6,7 @@
 #include <optional>
 #include <set>
 
+#include "tools/simulation/age_checker.h"
 #include "tools/simulation/durability_checker.h"
 #include "tools/simulation/map_service.h"
 #include "tools/simulation/peer_network.h"
@@ -26,6 +27,8 @@ struct ClusterShape {
   std::vector<AgentShape> agents;   // Further trucks, named agent-N.
   bool shares_first_truck = false;  // The first agent is truck-0, which also runs `send`.
   bool stresses_agents = false;     // See run_random_agent().
+  bool has_clock_faults = false;    // See ClockFaults.
+  double erasure_probability = 0;   // Of an erasure by age beside each query of ClusterLoad.
   double truck_rate_mbit = 2;
   Duration truck_rtt = 20ms;
   Duration replacement_timeout = 10min;
@@ -59,6 +62,7 @@ class SimulatedCluster {
   SimulatedArchive& get_archive() { return archive_; }
   SimulatedWebhook& get_webhook() { return webhook_; }
   DurabilityChecker& get_durability_checker() { return durability_checker_; }
+  AgeChecker& get_age_checker() { return age_checker_; }
   PeerNetwork& get_peer_network() { return peer_network_; }
   MapService& get_map_service() { return map_service_; }
   SimulatedOperator& get_operator() { return operator_; }
@@ -134,6 +138,7 @@ class SimulatedCluster {
   World world_;
   SeededRandom random_;
   DurabilityChecker durability_checker_;
+  AgeChecker age_checker_{world_};
   SimulatedArchive archive_;
   SimulatedWebhook webhook_;
   PeerNetwork peer_network_;

@@ -128,17 +128,21 @@ void SimulatedOperator::remove_files(SimulatedServer& server, catalog::RemoveQue
   if (!server.is_running()) return;
   const std::size_t index = world_.get_history().removes.size();
   world_.get_history().removes.push_back({{world_.get_time()}, make_selector(query.filter)});
+  if (removal_observer_) removal_observer_(query);
   if (query.keep_exported) names_with_kept_objects_.emplace(query.filter.truck, query.filter.name);
-  server.post_action(
-      [this, index, query = std::move(query), done = std::move(done)](cluster::Node& node) {
-        node.get_catalog().remove_versions(query, [this, index, done](const auto& result) {
+  server.post_action([this, index, query = std::move(query),
+                      done = std::move(done)](cluster::Node& node) {
+    node.get_catalog().remove_versions(
+        query, [this, index, done, is_by_age = query.age_limit.has_value()](const auto& result) {
           history::Remove& record = world_.get_history().removes[index];
           record.interval.answered_at = world_.get_time();
           record.outcome = result ? Outcome::kSucceeded : record_error(result.error());
           record.is_refused = !result;
+          // A version that is too young exists, so this answer says nothing about any version.
+          if (is_by_age && record.outcome == Outcome::kNotFound) record.selector = {};
           if (done) done(record.outcome);
         });
-      });
+  });
 }
 
 }  // namespace haul::simulation

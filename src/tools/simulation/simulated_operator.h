@@ -18,6 +18,7 @@ class SimulatedOperator {
  public:
   using Completion = std::function<void(history::Outcome outcome)>;
 
+  using RemovalObserver = std::function<void(const catalog::RemoveQuery& query)>;
   using KeyPredicate = std::function<bool(const upload::VersionKey& key)>;
 
   // `may_be_altered` tells whether the archive has damaged an object of that version.
@@ -27,6 +28,8 @@ class SimulatedOperator {
   void get_file(SimulatedServer& server, catalog::VersionQuery query, Completion done = {});
   void list_files(SimulatedServer& server, catalog::ListQuery query, Completion done = {});
   void remove_files(SimulatedServer& server, catalog::RemoveQuery query, Completion done = {});
+
+  void set_removal_observer(RemovalObserver observer) { removal_observer_ = std::move(observer); }
 
   // Of the last operation whose outcome was unknown.
   [[nodiscard]] const Error& get_last_error() const { return last_error_; }
@@ -47,6 +50,7 @@ class SimulatedOperator {
 
   World& world_;
   KeyPredicate may_be_altered_;
+  RemovalObserver removal_observer_;
   Error last_error_;
   std::set<std::pair<std::string, std::string>> names_with_kept_objects_;
 };

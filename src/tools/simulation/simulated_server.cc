@@ -71,9 +71,9 @@ SimulatedServer::~SimulatedServer() { kill_process(); }
 Expected<> SimulatedServer::start_process() {
   if (process_) return {};
   const TimePoint now = world_.get_time();
-  const std::int64_t unix_seconds =
-      tls::kSimulatedWallTime.seconds + (now.time_since_epoch() + wall_clock_offset_) / 1s;
-  auto store = storage::Store::open(config_.store, disk_, random_, now, unix_seconds);
+  auto store = storage::Store::open(config_.store, disk_, random_, now,
+                                    std::bind_front(&SimulatedClocks::read_unix_seconds, &clocks_),
+                                    std::bind_front(&SimulatedClocks::read_raw_clock, &clocks_));
   HAUL_TRY(store);
   config_.node.may_be_restored = !store_position_ ||
                                  store_position_->first != (*store)->get_store_id() ||
@@ -91,6 +91,7 @@ Expected<> SimulatedServer::start_process() {
     process_->server->handle_reply(std::move(reply));
   });
   if (config_.handle_drop) process_->store->add_drop_observer(config_.handle_drop);
+  if (config_.handle_record) process_->store->add_observer(config_.handle_record);
   start_exporter();
   config_.upload.tls_context = std::make_shared<tls::Context>(
       tls::create_simulated_context(tls::Role::kServer, get_server_name(config_.index), random_));
@@ -264,6 +265,8 @@ void SimulatedServer::inspect_request(const ingest::IngestRequest& request) {
     inspect_append(request.writer_id, *append);
   } else if (const auto* seal = std::get_if<ingest::SealRequest>(&request.body)) {
     const CommitReport& attempt = process_->writers.at(request.writer_id);
+    if (config_.handle_arrival)
+      config_.handle_arrival({.key = attempt.key, .ordinal = attempt.ordinal, .seal = seal->seal});
     if (auto* observer = find_observer(attempt.key)) observer->handle_seal(attempt, seal->seal);
   }
 }
@@ -271,6 +274,8 @@ void SimulatedServer::inspect_request(const ingest::IngestRequest& request) {
 void SimulatedServer::inspect_append(ingest::WriterId writer_id,
                                      const ingest::AppendRequest& append) {
   const upload::VersionKey& key = process_->writers.at(writer_id).key;
+  if (config_.handle_arrival)
+    config_.handle_arrival({.key = key, .offset = append.offset + append.data.size()});
   FileLibrary& files = world_.get_files();
   if (StreamObserver* observer = find_observer(key)) {
     std::size_t& content_index = process_->content_indexes[writer_id];

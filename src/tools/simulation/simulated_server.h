@@ -10,6 +10,7 @@
 #include "server/cluster/node.h"
 #include "server/exporter/exporter.h"
 #include "tools/simulated_disk/simulated_disk.h"
+#include "tools/simulation/simulated_clocks.h"
 #include "tools/simulation/simulated_webhook.h"
 #include "transport/mptcp/endpoint.h"
 #include "upload/server/server.h"
@@ -69,9 +70,12 @@ struct SimulatedServerConfig {
   std::function<void(const SeededFile& file, std::uint64_t end_offset)> handle_delivery;
   std::function<void(const Reservation&)> handle_reservation;
   std::function<void(const upload::VersionKey& key, upload::Ordinal ordinal)> handle_open;
+  // Called with the end offset of each append, and with each Seal, that the node is about to get.
+  std::function<void(const CommitReport& report)> handle_arrival;
   // Called with each offset and completion just before the upload server learns of it.
   std::function<void(const CommitReport& report)> handle_commit;
   std::function<void(const storage::UploadRecord& record, storage::DropReason reason)> handle_drop;
+  std::function<void(const storage::UploadRecord& record)> handle_record;  // The store's observer.
 };
 
 SocketAddress get_listen_address(std::size_t server_index,
@@ -92,8 +96,10 @@ class SimulatedServer final : private Task {
   void reboot_host();
   // SIGSTOP and SIGCONT. A paused process keeps its input in a bounded buffer.
   void set_paused(bool is_paused);
-  // The wall clock of the next process differs from the true time by `offset`.
-  void set_wall_clock_offset(Duration offset) { wall_clock_offset_ = offset; }
+  SimulatedClocks& get_clocks() { return clocks_; }
+  void set_wall_clock_offset(Duration offset) {
+    clocks_.step_wall_clock(world_.get_time(), offset);
+  }
   // Also applies to the rest of the running turn.
   void set_cpu_slowdown(int factor);
   void charge_peer_frame(const cluster::PeerFrame& frame, std::size_t byte_count);
@@ -135,7 +141,7 @@ class SimulatedServer final : private Task {
   SeededRandom random_;
   ForwardingSink sink_;
   storage::SimulatedDisk disk_;
-  Duration wall_clock_offset_{};
+  SimulatedClocks clocks_;
   std::uint64_t process_id_ = 0;
   int cpu_slowdown_ = 1;
   Duration turn_cost_{};
