@@ -36,7 +36,8 @@ A confirmation now means "I have merged all that this peer offers" instead of "o
 - Numbers whose authority is retired stay revoked by rule 2, and `haul status` names them until the successor's list covers them.
 - An unsigned number that a single disk had at the upgrade applies only there. Nothing distinguishes it from a forged one, and that
   server's status names it.
-- Suspensions stay unsigned, since they are reversible.
+- Suspensions stay unsigned, since the real server replaces its own. Reading the code shows a gap that remains: a modified server can
+  write a suspension or an order with the highest version number, which nothing replaces until `documents/` is deleted.
 
 ## The key hash
 

@@ -30,6 +30,17 @@ Format 3 only appends fields, which 0.2.1 would skip and then drop when it rewri
 format 2 overwrites the two copies of `index-format` in place, so it needs no space and no time, and 0.2.1 refuses the
 directory before it opens any other file in it. Tables and journals of both formats are read alike.
 
+## The write-back
+
+A read now also writes back the last append and the fence, which 0.2.0 could not store. The cluster tests and 100 seeds passed with it.
+A read of a running upload may cause one more index write; that was not measured.
+
+## Samples instead of programs
+
+CI built 0.1.1 and 0.2.0 for the upgrade tests. Those that ran them beside new servers are gone, and the others open stored
+samples. Only 0.2.1 is built, because its agents must keep uploading and because an extracted sample has other inodes than the agent's
+records name. The fleet sample runs under a shifted clock, since its orders and certificates expire.
+
 ## Branches that stay
 
 Three branches whose comments named 0.2.0 turned out to serve something else. A prefix stored by 0.1 has no ordinal,

@@ -1,9 +1,11 @@
 """S3 and webhook receivers as they really behave: slow, failing, locked, with expiring keys."""
 
 import datetime
+import hashlib
 import itertools
 import json
 import os
+from pathlib import Path
 
 import boto3
 import pytest
@@ -13,9 +15,12 @@ from harness.export_checks import (check_downloads, check_target, export_files, 
                                    wait_for_eviction, write_files)
 from harness.export_targets import (ACCESS_KEY_ID, BUCKET, PREFIX, SECRET_ACCESS_KEY,
                                     WebhookReceiver)
+from harness.files import compute_sha256
 from harness.ingest_tier import IngestTier, list_uploads
-from harness.releases import get_released_binary
-from harness.s3_stub import WEBHOOK_PATH, Response, S3Stub, make_error
+from harness.released_data import write_source_file
+from harness.released_rollback import FILE_SIZES
+from harness.releases import extract_archive
+from harness.s3_stub import WEBHOOK_PATH, Response, S3Stub, StoredObject, make_error
 from test_archive import remove_file
 from test_archive_identity import wait_for_archive_check
 
@@ -197,11 +202,13 @@ def test_an_event_counts_as_delivered_even_if_the_response_never_ends(testbed, s
 
 
 def test_the_removal_of_a_migrated_version_lists_no_whole_page_of_manifests(testbed, stub):
-    new_binary, testbed.binary = testbed.binary, get_released_binary("0.1.1")
-    tier = IngestTier(testbed, make_config(stub))
-    files = export_files(tier, {"clip": 1000})
-    testbed.binary = new_binary
-    tier.restart_with_config(make_config(stub))
+    sample = extract_archive(testbed, "0.1.1-rollback", "backup") / "backup"
+    for path in filter(Path.is_file, (sample / "export").rglob("*")):
+        stub.objects[str(path.relative_to(sample / "export"))] = StoredObject(
+            path.read_bytes(), hashlib.sha256(path.read_bytes()).digest())
+    path = write_source_file(testbed, "before-backup", FILE_SIZES["before-backup"])
+    files = {path: compute_sha256(path)}
+    tier = IngestTier(testbed, make_config(stub), data_directories=[sample / "data"])
     wait_for_archive_check(tier)
     queries = []
     stub.intercept_request = lambda request: queries.append(request.query)

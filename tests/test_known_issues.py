@@ -11,7 +11,6 @@ import sys
 
 import pytest
 
-from harness.releases import get_released_binary
 from harness.testbed import REPOSITORY_ROOT
 
 DIRECTORY = REPOSITORY_ROOT / "tests/known_issues"
@@ -45,10 +44,6 @@ def make_case(name):
 def test_known_issue(testbed, name):
     path = DIRECTORY / f"{name}.py"
     environment = os.environ | {"HAUL": str(testbed.binary), "MINIO": shutil.which("minio") or ""}
-    if "OLD_HAUL" in path.read_text():
-        environment["OLD_HAUL"] = str(get_released_binary("0.1.1"))
-    if "PREVIOUS_HAUL" in path.read_text():
-        environment["PREVIOUS_HAUL"] = str(get_released_binary("0.2.0"))
     script = testbed.start_process("script", [sys.executable, "-B", path], env=environment)
     exit_code = script.wait(timeout_s=600)
     if exit_code == 1:

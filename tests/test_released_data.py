@@ -5,9 +5,7 @@ import json
 import random
 import shutil
 import signal
-import tarfile
 import time
-from pathlib import Path
 
 import pytest
 
@@ -16,9 +14,10 @@ from harness.files import compute_sha256
 from harness.ingest_tier import list_uploads, read_status
 from harness.released_data import (DEPLOYMENTS, PARTIAL_FILE_SIZE, REMOVED_FILE_SIZE, REMOVED_NAMES,
                                    SPOOLED_SIZES, SampleTier, write_source_file)
+from harness.releases import extract_archive
 
 # Their samples have every deployment, an agent's state and the answers after an export.
-RELEASES = ("0.1.1", "0.2.0")
+RELEASES = ("0.1.1", "0.2.0", "0.2.1")
 SAMPLES = [("0.1.0", "servers-1"), ("0.1.0", "servers-3"),
            *((release, deployment) for release in RELEASES for deployment in DEPLOYMENTS)]
 # The samples' prefixes are old enough to be exported at once otherwise.
@@ -28,18 +27,17 @@ WRITING_SYSTEM_CALLS = ("pwrite64", "fdatasync", "fsync", "/^rename", "/^unlink"
 
 def extract_sample(testbed, release, deployment):
     """Returns the tier, not yet started, and the release's answers."""
-    directory = testbed.make_path("sample")
-    with tarfile.open(Path(__file__).parent / f"released_data/{release}.tar.xz") as archive:
-        archive.extractall(directory, [member for member in archive
-                                       if member.name.startswith(deployment)])
-    sample = directory / deployment
+    sample = extract_archive(testbed, release, deployment) / deployment
     return SampleTier(testbed, sample), json.loads((sample / "expected.json").read_text())
 
 
 def check_rows(actual_rows, expected_rows):
     """Ignores the order, and the fields that the release did not have."""
+    fields = sorted({field for row in expected_rows for field in row})
+
     def normalize_rows(rows):
-        return sorted(({field: row[field] for field in expected_rows[0]} for row in rows), key=repr)
+        return sorted(({field: row[field] for field in fields if field in row} for row in rows),
+                      key=repr)
     assert normalize_rows(actual_rows) == normalize_rows(expected_rows)
 
 
@@ -147,8 +145,9 @@ def test_rebuilds_the_same_index_from_the_archive(testbed, release, deployment):
 
 
 @pytest.mark.parametrize("system_call", WRITING_SYSTEM_CALLS)
-def test_the_migration_of_a_store_survives_a_kill_at_each_write(testbed, system_call):
-    tier, expected = extract_sample(testbed, "0.1.1", "servers-1")
+@pytest.mark.parametrize("release", ["0.1.0", *RELEASES])
+def test_the_migration_of_a_store_survives_a_kill_at_each_write(testbed, release, system_call):
+    tier, expected = extract_sample(testbed, release, "servers-1")
     server = tier.servers[0]
     original_directory = shutil.copytree(server.data_directory, testbed.make_path("original"))
     call_number = 1
@@ -159,7 +158,8 @@ def test_the_migration_of_a_store_survives_a_kill_at_each_write(testbed, system_
         shutil.rmtree(server.data_directory)
         shutil.copytree(original_directory, server.data_directory)
         call_number += 1
-    assert call_number > 1
+    # Only the migration from format 1 renames and deletes files.
+    assert call_number > 1 or (release >= "0.2" and system_call.startswith("/"))
 
 
 @pytest.mark.parametrize("seed", range(2))

@@ -1,25 +1,20 @@
 """The backups of followed logs that release 0.2.1 left; see harness/released_logs.py."""
 
 import re
-import tarfile
-from pathlib import Path
 
 import pytest
 
 from harness import wait_until
 from harness.agents import Agent
 from harness.released_logs import CONFIG, LOG_SIZES, SENT_SIZE, make_log_content, run_scenario
-from harness.releases import get_previous_binary
+from harness.releases import extract_archive, get_previous_binary
 from harness.uploads import Route
 from test_released_data import WRITING_SYSTEM_CALLS, run_until_system_call
 
 
 def extract_agent(testbed, scenario):
     """Returns the agent, not yet started, with a running server."""
-    directory = testbed.make_path("sample")
-    with tarfile.open(Path(__file__).parent / "released_data/0.2.1-logs.tar.xz") as archive:
-        archive.extractall(directory, [member for member in archive
-                                       if member.name.startswith(scenario)])
+    directory = extract_archive(testbed, "0.2.1-logs", scenario)
     server = testbed.start_server(data_directory=directory / scenario / "data")
     agent = Agent(Route(testbed, server, ["--network", "udp", "--server", server.address]), CONFIG)
     agent.spool, agent.state_directory = (directory / scenario / name

@@ -8,7 +8,7 @@ import pytest
 
 from harness import wait_until
 from harness.agents import Agent
-from harness.releases import get_released_binary
+from harness.releases import get_previous_binary
 from harness.uploads import open_route
 
 ON_REQUEST_RULE = '[[rule]]\npattern = "*.mp4"\non_request = true\n'
@@ -65,7 +65,7 @@ def test_recording_starts_at_its_birth_time(testbed):
 def test_server_widens_the_request_of_a_released_agent(testbed):
     agent = Agent(open_route(testbed), ON_REQUEST_RULE)
     add_segments(agent)
-    current_binary, testbed.binary = testbed.binary, get_released_binary("0.2.1")
+    current_binary, testbed.binary = testbed.binary, get_previous_binary()
     agent.start()
     testbed.binary = current_binary
     check_selection(agent, INSIDE_1403, ["1403.mp4", "1404.mp4"])

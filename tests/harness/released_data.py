@@ -40,6 +40,8 @@ TABLE_DELAY_S = 65
 # ports.PORT_RANGE.
 FIRST_LISTEN_PORT = 11900
 FIRST_PEER_PORT = 11910
+# They also store the location of their archive.
+EXPORT_DIRECTORY = Path("/dev/shm/haul-sample-export")
 
 
 class SampleTier(IngestTier):
@@ -54,7 +56,10 @@ class SampleTier(IngestTier):
         self.config_path.touch()
         self.webhook = WebhookReceiver(testbed)
         self.target = DirectoryTarget(testbed)
-        shutil.copytree(directory / "export", self.target.directory, dirs_exist_ok=True)
+        self.target.directory = EXPORT_DIRECTORY
+        shutil.rmtree(EXPORT_DIRECTORY, ignore_errors=True)
+        testbed.callback(shutil.rmtree, EXPORT_DIRECTORY, ignore_errors=True)
+        shutil.copytree(directory / "export", EXPORT_DIRECTORY)
         indexes = range(1 if directory.name == "servers-1" else 3)
         self.servers = [Server(testbed, ["--config", self.config_path], thread_count=1,
                                port=None if is_slow else FIRST_LISTEN_PORT + index,

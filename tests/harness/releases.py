@@ -1,19 +1,27 @@
-"""The programs of earlier releases."""
+"""The program of the previous release, and the stored data of every release."""
 
+import tarfile
 from pathlib import Path
 
 import pytest
 
-from harness.testbed import REPOSITORY_ROOT
+from harness.testbed import REPOSITORY_ROOT, Testbed
 
-
-def get_released_binary(version: str) -> Path:
-    """Skips the test unless that release is built."""
-    path = REPOSITORY_ROOT / "build/releases" / version / "haul"
-    if not path.exists():
-        pytest.skip(f"needs `scripts/build_release.sh {version}`")
-    return path
+PREVIOUS_RELEASE = "0.2.1"
 
 
 def get_previous_binary() -> Path:
-    return get_released_binary("0.2.1")
+    """Skips the test unless that release is built."""
+    path = REPOSITORY_ROOT / "build/releases" / PREVIOUS_RELEASE / "haul"
+    if not path.exists():
+        pytest.skip("needs `scripts/build_release.sh`")
+    return path
+
+
+def extract_archive(testbed: Testbed, name: str, prefix: str = "") -> Path:
+    """Returns a new directory with the paths of released_data/NAME.tar.xz that have `prefix`."""
+    directory = testbed.make_path("sample")
+    with tarfile.open(REPOSITORY_ROOT / f"tests/released_data/{name}.tar.xz") as archive:
+        archive.extractall(directory, [member for member in archive
+                                       if member.name.startswith(prefix)])
+    return directory
