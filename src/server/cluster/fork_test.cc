@@ -1,4 +1,5 @@
 // Restored agent state sends two contents under one upload id. No copy and no answer mixes them.
+#include <gtest/gtest-spi.h>
 #include <gtest/gtest.h>
 
 #include "server/cluster/testing/test_cluster.h"
@@ -73,6 +74,22 @@ TEST_F(ForkTest, QueryReturnsOnlyTheCommittedContent) {
     cluster.export_prefix(first_, 60'000, /*should_evict=*/true, 0);
     EXPECT_TRUE(is_prefix(cluster.read_file(0, first_), first_, 60'000)) << forked_size;
   }
+}
+
+// An expected failure: journal/bugs/repair_copies_uncommitted_fork.md.
+TEST_F(ForkTest, WipedReplicaRegainsTheCommittedContent) {
+  TestCluster cluster;
+  fork_server(cluster, 30'000);
+  cluster.upload_prefix(1, first_, 60'000);
+  cluster.set_filter([](std::size_t, std::size_t to, const PeerMessage& message) {
+    return to != 2 || !std::holds_alternative<ReadRequest>(message.body);
+  });
+  cluster.wipe_server(1);
+  cluster.run_for(10s);
+  cluster.isolate_servers({});
+  cluster.run_for(60s);
+  const bool is_readable = is_prefix(cluster.read_file(2, first_), first_, 60'000);
+  EXPECT_NONFATAL_FAILURE(EXPECT_TRUE(is_readable), "is_readable");
 }
 
 TEST_F(ForkTest, RepairComparesThePrefixWithAPartialObject) {
