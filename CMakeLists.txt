@@ -3,6 +3,7 @@ project(haul VERSION 0.2.1 LANGUAGES C CXX)
 
 option(HAUL_BUILD_TESTS "Build the unit and simulation tests" ON)
 option(HAUL_WARNINGS_AS_ERRORS "Fail the build on a compiler warning" ON)
+option(HAUL_PRECOMPILE_HEADERS "Build faster, without noticing missing library includes" OFF)
 set(HAUL_SANITIZERS "" CACHE STRING "Value of -fsanitize=, such as address,undefined")
 
 set(CMAKE_CXX_STANDARD 20)

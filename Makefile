@@ -2,24 +2,36 @@
 PYTHON := /usr/bin/python3
 JOBS ?= $(shell nproc)
 # System tests mostly wait for emulated links, so even two cores run several at once.
-SYSTEM_TEST_JOBS ?= $(shell echo $$(( $(JOBS) < 8 ? 4 : $(JOBS) / 2 )))
+SYSTEM_TEST_JOBS ?= $(shell echo $$(( $(JOBS) < 8 ? 4 : $(JOBS) * 3 / 4 )))
 export PATH := $(CURDIR)/build/tools/bin:$(PATH)
 
-.PHONY: build test demo lint clean
+.PHONY: build build-tests test check demo lint clean
 
 # Builds build/release/haul. Installs nothing: run scripts/install_packages.sh build first.
 build:
 	cmake --preset release
 	cmake --build build/release --parallel $(JOBS) --target haul
 
-test:
+build-tests:
 	scripts/install_packages.sh test
 	scripts/install_minio.sh
 	cmake --preset release
 	cmake --build build/release --parallel $(JOBS)
+
+# The exclusive tests wait until no stage of .ci/run holds the lock.
+test: build-tests
 	ctest --test-dir build/release --parallel $(JOBS) --output-on-failure --no-tests=error
-	$(PYTHON) -m pytest --numprocesses $(SYSTEM_TEST_JOBS) --durations 10 -m "not exclusive"
-	$(PYTHON) -m pytest -m exclusive
+	$(PYTHON) -m pytest --numprocesses $(SYSTEM_TEST_JOBS) --durations 20 -m "not exclusive"
+	flock build/load.lock $(PYTHON) -m pytest -m exclusive
+
+# Builds and runs the tests of one layer in the development build: make check LAYER=server/cluster
+LAYER_NAME = $(subst /,_,$(patsubst src/%,%,$(LAYER:/=)))
+check:
+	$(if $(LAYER),,$(error name a directory of src/, as in: make check LAYER=server/cluster))
+	test -f build/dev/build.ninja || cmake --preset dev
+	cmake --build build/dev --parallel $(JOBS) --target $(LAYER_NAME)_test
+	ctest --test-dir build/dev --parallel $(JOBS) --output-on-failure --no-tests=error \
+	  --tests-regex '^$(LAYER_NAME)_[0-9]+$$'
 
 demo:
 	scripts/install_packages.sh demo

@@ -4,7 +4,7 @@
 #   scripts/fuzz.sh SECONDS [NAME...]     NAME as in fuzz/NAME_fuzzer.cc; the default is every target
 #
 # JOBS targets run at once. fuzz/seeds/NAME holds optional first inputs. Corpora, logs and failing
-# inputs stay in build/fuzz/runs/NAME.
+# inputs stay in build/fuzz/runs/NAME. With 0 SECONDS it only builds.
 set -euo pipefail
 cd "$(dirname "$0")/.."
 
@@ -35,6 +35,7 @@ export -f run_fuzzer
 CC=clang-16 CXX=clang++-16 cmake --preset asan -B build/fuzz -DHAUL_WARNINGS_AS_ERRORS=OFF \
   -DHAUL_SANITIZERS=address,undefined,fuzzer-no-link > /dev/null
 cmake --build build/fuzz --parallel "$job_count" --target "${names[@]/%/_fuzzer}"
+if [ "$seconds" = 0 ]; then exit 0; fi
 # shellcheck disable=SC2016 # The inner shell expands its arguments.
 printf '%s\n' "${names[@]}" |
   xargs -P "$job_count" -I '{}' bash -c 'run_fuzzer "$1" "$2"' run_fuzzer '{}' "$seconds"
