@@ -9,11 +9,13 @@ import pytest
 
 from harness import open_route, wait_until
 from harness.agents import Agent
-from harness.export_checks import check_downloads, write_files
+from harness.export_checks import check_downloads, export_files, make_config, write_files
+from harness.export_targets import DirectoryTarget
 from harness.fault_cluster import FaultCluster
 from harness.ingest_tier import IngestTier, list_uploads
 from harness.releases import get_previous_binary
 from harness.uploads import Route
+from test_archive import remove_file
 from test_cluster_faults import run_checked_load
 
 needs_etcd = pytest.mark.skipif(not shutil.which("etcd"), reason="etcd-server is not installed")
@@ -95,6 +97,33 @@ def test_the_previous_release_refuses_an_upgraded_directory_and_changes_nothing(
     testbed.binary = new_binary
     tier.start()
     check_downloads(tier.servers[0], files)
+
+
+@pytest.mark.parametrize("has_backup", [True, False])
+def test_the_previous_release_gives_no_wrong_answer_from_an_upgraded_archive(testbed, has_backup):
+    new_binary, testbed.binary = testbed.binary, get_previous_binary()
+    target = DirectoryTarget(testbed)
+    tier = IngestTier(testbed, make_config(target))
+    [server] = tier.servers
+    removed_files = export_files(tier, {"removed": 1000})
+    assert server.process.stop() == 0
+    backup = shutil.copytree(server.data_directory, testbed.make_path("backup"))
+    testbed.binary = new_binary
+    tier.start()
+    files = export_files(tier, {"clip": 1000}, seed=1)
+    assert remove_file(server, removed_files).returncode == 0
+    assert server.process.stop() == 0
+
+    shutil.rmtree(server.data_directory)
+    if has_backup:
+        backup.rename(server.data_directory)
+    else:
+        tier.config_path.write_text(make_config(target, "rebuild_index = true"))
+    testbed.binary = get_previous_binary()
+    tier.start()
+    wait_until(lambda: server.run_admin("list").returncode == 0, "the restored index")
+    assert [upload["name"] for upload in list_uploads(server)] == ["clip"]
+    check_downloads(server, files)
 
 
 @pytest.mark.parametrize("server_count", [1, 3])

@@ -12,8 +12,8 @@ namespace haul::fleet {
 namespace {
 
 constexpr Duration kPollInterval = 1s;
-constexpr Duration kCatchUpInterval = 100ms;
-constexpr std::size_t kPageSize = kMebibyte;
+constexpr Duration kCatchUpPollInterval = 100ms;
+constexpr std::size_t kOfferPageSize = kMebibyte;
 // The 20 bytes of RFC 5280 section 4.1.2.2, in hexadecimal.
 constexpr std::size_t kMaxSerialSize = 40;
 
@@ -73,7 +73,7 @@ DocumentReply RevocationReplicator::handle_request(const RevocationRequest& requ
                       .revocation_digest = digest_};
   if (request.offset && *request.offset < offer_.size()) {
     const Bytes rest = Bytes(offer_).subspan(*request.offset);
-    const Bytes page = rest.first(std::min(rest.size(), kPageSize));
+    const Bytes page = rest.first(std::min(rest.size(), kOfferPageSize));
     reply.revocation_page.assign(page.begin(), page.end());
   }
   return reply;
@@ -133,7 +133,7 @@ void RevocationReplicator::fetch_offer(const std::string& server, std::uint64_t 
                             const Buffer& page = reply->revocation_page;
                             if (received->size() + page.size() > kMaxRevocationOfferSize) return;
                             received->insert(received->end(), page.begin(), page.end());
-                            if (page.size() < kPageSize)
+                            if (page.size() < kOfferPageSize)
                               return merge_offer(server, digest, *received);
                             peer.is_fetching = true;
                             fetch_offer(server, digest, received);
@@ -242,7 +242,7 @@ void RevocationReplicator::update_progress() {
 
 void RevocationReplicator::process(TimePoint now) {
   if (now < get_next_deadline()) return;
-  next_poll_time_ = now + (is_caught_up_ ? kPollInterval : kCatchUpInterval);
+  next_poll_time_ = now + (is_caught_up_ ? kPollInterval : kCatchUpPollInterval);
   const std::size_t selected_index = random_.draw_below(peers_->size());
   for (std::size_t index = 0; const auto& [name, peer] : *peers_) {
     if (index++ == selected_index || (!is_caught_up_ && !peer.has_answered)) {
