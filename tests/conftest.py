@@ -10,7 +10,7 @@ import pytest
 from harness import Testbed
 from harness.export_targets import DirectoryTarget, S3Target
 from harness.namespaces import (Namespace, enter_namespace, find_missing_kernel_mptcp,
-                                find_missing_namespace_support)
+                                find_missing_namespace_support, mount_private_tmpfs)
 
 SANITIZER_REPORT_MARKERS = ("Sanitizer:", "runtime error:", "internal invariant failed")
 
@@ -37,11 +37,12 @@ def pytest_runtest_setup(item: pytest.Item) -> None:
 
 
 @pytest.fixture(scope="session", autouse=True)
-def isolate_network() -> Iterator[None]:
-    """Gives each privileged worker its own loopback: old releases ignore port reservations."""
+def isolate_worker() -> Iterator[None]:
+    """Gives each privileged worker its own loopback and /dev/shm, for fixed ports and paths."""
     if find_missing_namespace_support():
         yield
         return
+    mount_private_tmpfs(Path("/dev/shm"))
     namespace = Namespace("worker")
     with enter_namespace(namespace):
         namespace.delete()  # Only the name; it lives until this process leaves it.

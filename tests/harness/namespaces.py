@@ -12,6 +12,7 @@ from collections.abc import Iterator, Sequence
 from pathlib import Path
 from typing import BinaryIO
 
+CLONE_NEWNS = 0x00020000
 CLONE_NEWNET = 0x40000000
 SEARCH_PATH = os.environ.get("PATH", "") + ":/usr/sbin:/sbin"
 IP_PROGRAM = shutil.which("ip", path=SEARCH_PATH) or "ip"
@@ -90,6 +91,14 @@ def enter_namespace(namespace: Namespace) -> Iterator[None]:
             yield
         finally:
             set_thread_namespace(previous)
+
+
+def mount_private_tmpfs(mount_point: Path) -> None:
+    """Only the calling thread sees it, with its new threads and processes."""
+    if ctypes.CDLL(None, use_errno=True).unshare(CLONE_NEWNS) != 0:
+        raise OSError(ctypes.get_errno(), "unshare(CLONE_NEWNS) failed")
+    run_checked(["mount", "--make-private", mount_point])
+    run_checked(["mount", "-t", "tmpfs", "tmpfs", mount_point])
 
 
 @functools.cache

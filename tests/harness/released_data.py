@@ -45,11 +45,10 @@ EXPORT_DIRECTORY = Path("/dev/shm/haul-sample-export")
 
 
 class SampleTier(IngestTier):
-    """Servers on the files in `directory`, not yet started. Only one exists at a time."""
+    """Servers on the files in `directory`, not yet started. Only one exists for each /dev/shm."""
 
     def __init__(self, testbed: Testbed, directory: Path, is_slow: bool = False) -> None:
-        fcntl.flock(testbed.enter_context(
-            open(Path(tempfile.gettempdir(), "haul-sample-ports.lock"), "a")), fcntl.LOCK_EX)
+        fcntl.flock(testbed.enter_context(open(f"{EXPORT_DIRECTORY}.lock", "a")), fcntl.LOCK_EX)
         self.testbed = testbed
         self.directory = directory
         self.config_path = testbed.make_path("server.toml")
