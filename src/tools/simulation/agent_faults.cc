@@ -22,6 +22,14 @@ void cut_power(SimulatedAgent& agent, FaultTimeline& timeline) {
   stop_agent(agent, timeline, "loses power");
 }
 
+void mount_spool_late(SimulatedAgent& agent, FaultTimeline& timeline) {
+  timeline.get_random().draw_bool(0.5) ? agent.kill_process() : agent.lose_power();
+  agent.get_spool().set_mounted(false);
+  agent.start_process();
+  timeline.begin_fault(agent.get_name() + " starts before its spool is mounted",
+                       [&agent] { agent.mount_spool(); });
+}
+
 void interrupt_removal(SimulatedAgent& agent, FaultTimeline& timeline) {
   const auto stop = timeline.get_random().draw_bool(0.5) ? kill_agent : cut_power;
   agent.kill_during_removal([&, stop] { stop(agent, timeline); });
@@ -108,7 +116,7 @@ std::vector<FaultInjector> list_agent_faults(SimulatedCluster& cluster, FaultTim
     for (const auto inject :
          {interrupt_removal, interrupt_removal, kill_agent, cut_power, cut_power, cut_power,
           wipe_state, restore_state, degrade_state_disk, cut_modem, reload_config, deny_removals,
-          restore_state_of_kept_files, replace_file_before_power_loss}) {
+          restore_state_of_kept_files, replace_file_before_power_loss, mount_spool_late}) {
       faults.emplace_back([inject, &agent, &timeline] { inject(agent, timeline); });
     }
   }

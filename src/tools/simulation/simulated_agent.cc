@@ -47,8 +47,17 @@ void SimulatedAgent::start_process() {
       config_);
   if (!agent) return world_.report_violation("an agent cannot start: " + agent.error().message);
   agent_ = std::move(*agent);
+  initial_record_count_ = agent_->get_state().records.size();
   report_link_devices();
   host_.set_application(*this);
+}
+
+void SimulatedAgent::mount_spool() {
+  if (spool_->is_mounted()) return;
+  spool_->set_mounted(true);
+  if (!agent_) return;
+  kill_process();
+  start_process();
 }
 
 void SimulatedAgent::reload_config() {
@@ -118,6 +127,8 @@ void SimulatedAgent::process(TimePoint now) {
   }
   state_disk_.process(now);
   agent_->process(now);
+  if (!spool_->is_mounted() && agent_->get_state().records.size() < initial_record_count_)
+    world_.report_violation(get_name() + " erased a record while its spool was not mounted");
 }
 
 TimePoint SimulatedAgent::get_next_deadline() const {

@@ -28,6 +28,8 @@ class SimulatedAgent final : private Task, private Executor {
   void reload_config();
   // Kills the process between two changes of the spool, and then calls `handler`.
   void kill_during_removal(std::function<void()> handler) { crash_handler_ = std::move(handler); }
+  // A running process starts again, as the service does.
+  void mount_spool();
   void set_link_up(bool is_up);
 
   [[nodiscard]] const std::string& get_name() const { return host_.get_config().name; }
@@ -57,6 +59,7 @@ class SimulatedAgent final : private Task, private Executor {
   std::multimap<TimePoint, std::function<void()>> actions_;  // They end with the process.
   std::function<void()> crash_handler_;
   bool has_crashed_ = false;
+  std::size_t initial_record_count_ = 0;
   agent::AgentConfig config_;
   std::unique_ptr<agent::Agent> agent_;
 };

@@ -207,6 +207,7 @@ Expected<> SimulatedSpool::require_removal_permission() const {
 }
 
 Expected<InodePtr> SimulatedSpool::access_file(const std::string& path) {
+  if (!is_mounted_) return make_error(ErrorCause::kNotFound, "no file {}", path);
   if (files_.contains(path)) observer_.handle_access(InodePtr(files_.at(path)));
   if (!files_.contains(path)) return make_error(ErrorCause::kNotFound, "no file {}", path);
   return files_.at(path);
@@ -214,10 +215,9 @@ Expected<InodePtr> SimulatedSpool::access_file(const std::string& path) {
 
 Expected<std::vector<agent::DirectoryEntry>> SimulatedSpool::list_directory(
     const std::string& directory) {
-  if (!directory.empty() && !directories_.contains(directory)) {
-    return make_error(ErrorCause::kNotFound, "no directory {}", directory);
-  }
+  HAUL_TRY(read_volume(directory));
   std::vector<agent::DirectoryEntry> entries;
+  if (!is_mounted_) return entries;
   const auto add_entry = [&](const std::string& path, bool is_directory) {
     if (path.starts_with(directory) && path.find('/', directory.size()) == std::string::npos) {
       entries.push_back({path.substr(directory.size()), is_directory});
@@ -227,6 +227,13 @@ Expected<std::vector<agent::DirectoryEntry>> SimulatedSpool::list_directory(
   for (const auto& [path, inode] : files_) add_entry(path, false);
   if (random_.draw_bool(0.5)) std::ranges::reverse(entries);
   return entries;
+}
+
+Expected<agent::VolumeIdentity> SimulatedSpool::read_volume(const std::string& directory) {
+  if (!directory.empty() && !(is_mounted_ && directories_.contains(directory)))
+    return make_error(ErrorCause::kNotFound, "no directory {}", directory);
+  return agent::VolumeIdentity{is_mounted_ ? kDevice : kDevice + 1,
+                               is_mounted_ && directory.empty()};
 }
 
 Expected<upload::FileStat> SimulatedSpool::read_stat(const std::string& path) {
@@ -240,6 +247,7 @@ Expected<std::shared_ptr<agent::SpoolFile>> SimulatedSpool::open_file(const std:
 }
 
 Expected<bool> SimulatedSpool::create_directory(const std::string& directory) {
+  if (!is_mounted_) return make_error(ErrorCause::kPermissionDenied, "cannot create {}", directory);
   return directories_.insert(directory).second;
 }
 
@@ -253,7 +261,7 @@ Expected<> SimulatedSpool::remove_directory(const std::string& directory) {
 
 Expected<> SimulatedSpool::sync_directory(const std::string& /*directory*/) {
   HAUL_TRY(require_process());
-  states_before_unsynced_changes_.clear();
+  if (is_mounted_) states_before_unsynced_changes_.clear();
   return {};
 }
 

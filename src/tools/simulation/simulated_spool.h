@@ -72,9 +72,13 @@ class SimulatedSpool final : public agent::SpoolFileSystem {
   void lose_power();
   // While it is set, the agent can neither rename nor remove a file.
   void set_removal_denied(bool is_denied) { is_removal_denied_ = is_denied; }
+  // While it is not mounted, the agent sees an empty mount point that it cannot write.
+  void set_mounted(bool is_mounted) { is_mounted_ = is_mounted; }
+  [[nodiscard]] bool is_mounted() const { return is_mounted_; }
 
   Expected<std::vector<agent::DirectoryEntry>> list_directory(
       const std::string& directory) override;
+  Expected<agent::VolumeIdentity> read_volume(const std::string& directory) override;
   Expected<upload::FileStat> read_stat(const std::string& path) override;
   Expected<std::shared_ptr<agent::SpoolFile>> open_file(const std::string& path) override;
   Expected<bool> create_directory(const std::string& directory) override;
@@ -105,6 +109,7 @@ class SimulatedSpool final : public agent::SpoolFileSystem {
   World& world_;
   bool is_fat_;
   bool is_removal_denied_ = false;
+  bool is_mounted_ = true;
   SeededRandom random_;
   SpoolObserver observer_;
   std::deque<FileInstance> instances_;

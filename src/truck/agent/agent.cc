@@ -27,10 +27,12 @@ class SpoolAgent final : public Agent {
         store_(std::move(store)),
         instances_(*store_),
         jobs_(environment_.spool_executor),
-        remover_(jobs_, instances_),
+        volumes_(*store_, instances_),
+        remover_(jobs_, instances_, volumes_),
         requests_(store_->get_state().requests),
-        context_{now,      config_,  environment_.driver.get_random(), *store_, instances_, jobs_,
-                 remover_, requests_},
+        context_{now,      config_,    environment_.driver.get_random(),
+                 *store_,  instances_, jobs_,
+                 remover_, requests_,  volumes_},
         budget_(get_truck_state().link_usage, get_truck_state().link_bindings),
         clock_(now, get_truck_state().time_lower_bound, get_truck_state().confirmed_unix_seconds),
         run_time_origin_(now - std::chrono::milliseconds(get_truck_state().run_time_ms)),
@@ -385,6 +387,7 @@ class SpoolAgent final : public Agent {
   std::unique_ptr<StateStore> store_;
   InstanceTable instances_;
   JobQueue jobs_;
+  VolumeTable volumes_;
   Remover remover_;
   control::RequestTable requests_;
   SpoolContext context_;

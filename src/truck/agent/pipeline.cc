@@ -59,7 +59,8 @@ Pipeline::Pipeline(SpoolContext& context, const AgentEnvironment& environment,
                   std::bind_front(&Scanner::observe_again, &scanner_)),
       space_reclaimer_(context, backlog_, dispatcher_),
       pruner_(context),
-      inventory_(context, backlog_, dispatcher_, read_clocks_) {}
+      inventory_(context, backlog_, dispatcher_, read_clocks_),
+      volume_probe_(context, [this] { handle_volume_readings(); }) {}
 
 void Pipeline::process(TimePoint now) {
   if (now >= next_update_time_) {
@@ -87,20 +88,30 @@ void Pipeline::maintain_spool() {
   // The periodic scan alone would save at most one backlog of the skipped files per interval.
   const bool is_half_empty = 2 * get_file_count() <= context_.config.spool.max_file_count;
   if ((is_full_ || has_skipped_file_) && is_half_empty && scanner_.is_idle()) request_scan();
-  if (last_scan_) update_inventory();
+  context_.volumes.update(read_clocks_().run_time);
+  volume_probe_.start_readings();
   request_full_update();
+}
+
+// A request ends only here, where an unmount cannot pass for the deletion of its files.
+void Pipeline::handle_volume_readings() {
+  const std::optional<Error> error = context_.volumes.find_mount_error(/*needs_record=*/false);
+  if (!std::exchange(has_mount_error_, error.has_value()) && error) record_error(*error);
+  if (last_scan_) update_inventory();
 }
 
 // A file may be between its transfer and its next observation.
 void Pipeline::update_inventory() {
   const bool is_settled =
       scanner_.has_observed_changes() &&
+      last_scan_.value().volume_change_count == context_.volumes.get_change_count() &&
       std::ranges::none_of(dispatcher_.list_transfers(), [](const Transfer* transfer) {
         return transfer->get_outcome().has_value();
       });
-  std::vector<std::string> unread_directories;
+  std::vector<control::UnreadDirectory> unread_directories =
+      context_.volumes.list_unread_directories();
   for (const auto& [directory, error] : last_scan_.value().directory_errors)
-    unread_directories.push_back(directory);
+    unread_directories.push_back({directory});
   inventory_.update(is_settled ? last_scan_.value().start_time : TimePoint::min(),
                     unread_directories);
 }
@@ -289,13 +300,14 @@ void Pipeline::handle_scan_end(const ScanResult& result) {
   dispatcher_.handle_scan_end();
   space_reclaimer_.handle_scan_end();
   pruner_.handle_scan_end(result.start_time);
-  update_inventory();
+  context_.requests.has_open_request() ? volume_probe_.start_readings() : update_inventory();
   needs_record_cleanup_ = true;
   request_update();
 }
 
 void Pipeline::forget_vanished_files(const ScanResult& scan) {
   needs_record_cleanup_ = false;
+  context_.volumes.hold_records();
   const bool is_first_cleanup = !std::exchange(has_cleaned_up_records_, true);
   std::set<std::string> transfer_paths;
   std::set<std::optional<std::uint64_t>> awaited_records;
@@ -326,7 +338,7 @@ void Pipeline::forget_vanished_files(const ScanResult& scan) {
   for (auto entry = state.first_observations.begin(); entry != state.first_observations.end();) {
     const std::string path = (entry++)->first;
     if (backlog_.find_entry(path) == nullptr && !transfer_paths.contains(path) &&
-        scan.has_covered(path)) {
+        scan.has_covered(path) && !context_.volumes.may_be_on_absent_volume(path)) {
       context_.store.erase_first_observation(path);
     }
   }
@@ -351,7 +363,8 @@ std::size_t Pipeline::get_file_count() const {
 }
 
 std::optional<Error> Pipeline::find_scan_error() const {
-  if (!last_scan_ || last_scan_->directory_errors.empty()) return std::nullopt;
+  if (!last_scan_ || last_scan_->directory_errors.empty())
+    return context_.volumes.find_mount_error(/*needs_record=*/true);
   return last_scan_->directory_errors.begin()->second;
 }
 

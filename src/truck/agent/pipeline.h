@@ -4,6 +4,7 @@
 #include "truck/agent/core/status.h"
 #include "truck/agent/spool/directory_pruner.h"
 #include "truck/agent/spool/scanner.h"
+#include "truck/agent/spool/volume_probe.h"
 #include "truck/agent/state/file_ages.h"
 #include "truck/agent/transfer/space_reclaimer.h"
 #include "truck/agent/transfer/spool_inventory.h"
@@ -78,6 +79,7 @@ class Pipeline final : public Task, private ScanObserver, private TransferObserv
                                             const Rule& rule) const;
   void add_file(const std::string& path, const FileStat& stat);
   void refresh_entry(const std::string& path, const Backlog::Entry& entry);
+  void handle_volume_readings();
   void update_inventory();
   void forget_vanished_files(const ScanResult& scan);
   [[nodiscard]] std::size_t get_file_count() const;
@@ -94,6 +96,8 @@ class Pipeline final : public Task, private ScanObserver, private TransferObserv
   SpaceReclaimer space_reclaimer_;
   DirectoryPruner pruner_;
   SpoolInventory inventory_;
+  VolumeProbe volume_probe_;
+  bool has_mount_error_ = false;
   TimePoint next_update_time_;
   TimePoint earliest_update_time_;
 

@@ -88,6 +88,16 @@ bool is_match(const RequestRecord& record, const SpoolFileView& file, const Cloc
           (file.name != file.path && matches_request(record, file.name)));
 }
 
+bool waits_for_directory(const RequestRecord& record, std::uint64_t present_file_count,
+                         const UnreadDirectory& directory) {
+  const bool misses_file = record.matched_file_count > record.saved_file_count + present_file_count;
+  // The start of the absence is known only to the second.
+  const bool was_running =
+      directory.absence_start_time >= Duration(record.arrival_run_time_ns) - 2s;
+  return (directory.is_awaited || (misses_file && was_running)) &&
+         record.get_pattern().may_match_below(directory.path);
+}
+
 SelectedLog* find_log(RequestRecord& record, std::uint64_t number, const FileIdentity& file) {
   const auto log = std::ranges::find(record.logs, number, &SelectedLog::number);
   return log == record.logs.end() || log->first_file != file ? nullptr : &*log;
@@ -230,7 +240,7 @@ void RequestTable::record_unobserved_rewrite(std::uint64_t log_number, const Fil
 
 bool RequestTable::update_progress(const SpoolWalker& walker, bool is_complete,
                                    const Clocks& clocks,
-                                   const std::vector<std::string>& unread_directories,
+                                   const std::vector<UnreadDirectory>& unread_directories,
                                    const std::set<std::uint64_t>& truncated_logs) {
   if (!has_open_request()) return false;
   std::vector<UnsavedFiles> totals(state_.records.size());
@@ -245,20 +255,26 @@ bool RequestTable::update_progress(const SpoolWalker& walker, bool is_complete,
     RequestRecord& record = state_.records[index];
     UnsavedFiles& files = totals[index];
     if (!record.is_open()) continue;
-    update_open_files(record, files, is_complete);
-    if (is_complete) count_missing_logs(record, truncated_logs, files);
+    const bool is_final =
+        is_complete &&
+        !std::ranges::any_of(unread_directories, [&](const UnreadDirectory& directory) {
+          return waits_for_directory(record, files.file_count, directory);
+        });
+    update_open_files(record, files, is_final);
+    if (is_final) count_missing_logs(record, truncated_logs, files);
     record.matched_file_count =
         std::max(record.matched_file_count,
                  record.saved_file_count + record.lost_log_count + files.file_count);
     record.matched_bytes = std::max(record.matched_bytes, record.saved_bytes + files.byte_count);
-    if (!is_complete || files.has_waiting_file) continue;
+    if (!is_final || files.has_waiting_file) continue;
     record.logs.clear();
     record.open_files.clear();
     record.truncated_files.clear();
     has_ended = record.is_done = true;
     record.saved_file_count += files.caught_up_count;
-    if (std::ranges::any_of(unread_directories, std::bind_front(&PathPattern::may_match_below,
-                                                                &record.get_pattern()))) {
+    if (std::ranges::any_of(unread_directories, [&](const UnreadDirectory& directory) {
+          return directory.counts_as_file && record.get_pattern().may_match_below(directory.path);
+        })) {
       ++record.matched_file_count;
     }
     spdlog::info("finished the request id={:016x} matched_file_count={} saved_file_count={}",

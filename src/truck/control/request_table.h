@@ -16,6 +16,16 @@ struct Clocks {
   std::optional<Duration> server_time;  // Since 1970, to the second.
 };
 
+// A directory with files that the agent cannot see, and its effect on a request that may match
+// them.
+struct UnreadDirectory {
+  std::string path;
+  bool counts_as_file = true;  // The request ends with one more unsaved file.
+  bool is_awaited = false;     // The request does not end.
+  // The run time at which its volume left. An earlier request that misses a file does not end.
+  std::optional<Duration> absence_start_time;
+};
+
 struct FileIdentity {
   std::uint64_t inode = 0;
   std::int64_t birth_time_ns = 0;
@@ -104,10 +114,9 @@ class RequestTable {
   void record_unobserved_rewrite(std::uint64_t log_number, const FileIdentity& file);
   // Counts the waiting files. If `is_complete`, `walker` visits every file that existed when the
   // last request arrived, and a request without a waiting file ends. Returns true if one has ended.
-  // If it could match below one of `unread_directories`, it then has one more unsaved file.
   // It waits for those of `truncated_logs` that it has matched, since a copy may continue them.
   bool update_progress(const SpoolWalker& walker, bool is_complete, const Clocks& clocks,
-                       const std::vector<std::string>& unread_directories = {},
+                       const std::vector<UnreadDirectory>& unread_directories = {},
                        const std::set<std::uint64_t>& truncated_logs = {});
 
   [[nodiscard]] bool has_open_request() const;

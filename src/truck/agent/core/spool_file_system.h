@@ -62,6 +62,15 @@ struct SpoolSpace {
   std::uint64_t device = 0;       // As in FileStat.
 };
 
+struct VolumeIdentity {
+  // Of a directory on its file system. It survives a remount and a reboot, and is not 0.
+  std::uint64_t id = 0;
+  bool is_mount_point = false;
+
+  HAUL_FIELDS(id, is_mount_point)
+  bool operator==(const VolumeIdentity&) const = default;
+};
+
 // Thread-safe; every method blocks, possibly for ever. Paths are relative to the spool, and no
 // symbolic link is followed. A `directory` ends in a slash, or is empty for the spool itself.
 // A missing path is ErrorCause::kNotFound, and a full disk ErrorCause::kNoSpace.
@@ -69,6 +78,7 @@ class SpoolFileSystem {
  public:
   virtual ~SpoolFileSystem() = default;
   virtual Expected<std::vector<DirectoryEntry>> list_directory(const std::string& directory) = 0;
+  virtual Expected<VolumeIdentity> read_volume(const std::string& directory) = 0;
   // For these two, anything but a regular file is missing.
   virtual Expected<FileStat> read_stat(const std::string& path) = 0;
   virtual Expected<std::shared_ptr<SpoolFile>> open_file(const std::string& path) = 0;

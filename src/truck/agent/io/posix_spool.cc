@@ -15,6 +15,7 @@
 #include "base/file.h"
 #include "truck/agent/core/spool_path.h"
 #include "truck/agent/io/descriptor_path.h"
+#include "truck/agent/io/volume_identity.h"
 #include "truck/agent/state/quarantine.h"
 #include "truck/source/posix_file.h"
 
@@ -125,6 +126,12 @@ class PosixSpool final : public SpoolFileSystem {
     }
     if (errno != 0) return make_file_error("read the directory", options_.directory / directory);
     return entries;
+  }
+
+  Expected<VolumeIdentity> read_volume(const std::string& directory) override {
+    return open_directory(directory).and_then([&](const FileDescriptor& descriptor) {
+      return read_volume_identity(descriptor, options_.directory / directory);
+    });
   }
 
   Expected<FileStat> read_stat(const std::string& path) override {

@@ -41,7 +41,7 @@ class PosixSpoolFile final : public SpoolFile {
     struct statfs status {};
     ::fstatfs(descriptor_.get(), &status);
     type_ = static_cast<std::uint32_t>(status.f_type);
-    traits_.has_persistent_inode = std::ranges::count(kPersistentInodeTypes, type_) > 0;
+    traits_.has_persistent_inode = has_persistent_inodes(type_);
     traits_.has_reliable_times =
         traits_.has_persistent_inode && type_ != TMPFS_MAGIC && type_ != RAMFS_MAGIC;
     if (!traits_.has_reliable_times) watch_ = close_counter_->add_watch(descriptor_);
@@ -125,6 +125,10 @@ class PosixSpoolFile final : public SpoolFile {
 };
 
 }  // namespace
+
+bool has_persistent_inodes(std::uint32_t file_system_type) {
+  return std::ranges::count(kPersistentInodeTypes, file_system_type) > 0;
+}
 
 std::shared_ptr<SpoolFile> make_posix_spool_file(FileDescriptor descriptor, std::string path,
                                                  std::shared_ptr<WriteCloseCounter> close_counter,

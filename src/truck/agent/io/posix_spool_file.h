@@ -13,4 +13,7 @@ std::shared_ptr<SpoolFile> make_posix_spool_file(FileDescriptor descriptor, std:
                                                  std::shared_ptr<WriteCloseCounter> close_counter,
                                                  DescriptorCloser close_descriptor);
 
+// See FileTraits::has_persistent_inode. `file_system_type` is from statfs(2).
+bool has_persistent_inodes(std::uint32_t file_system_type);
+
 }  // namespace haul::agent

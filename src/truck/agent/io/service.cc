@@ -23,6 +23,7 @@
 #include "truck/agent/io/moved_logs.h"
 #include "truck/agent/io/overflow_backups.h"
 #include "truck/agent/io/posix_spool.h"
+#include "truck/agent/io/remount_watch.h"
 #include "truck/agent/io/state_directory.h"
 #include "truck/agent/io/unsent_backups.h"
 #include "upload/client/turn_interval.h"
@@ -108,6 +109,8 @@ class Service final : private Task {
   Expected<> start(const Handover& handover) {
     const Settings& settings = configuration_.settings;
     HAUL_TRY(start_control_server());
+    remount_watch_.emplace(loop_, executor_, settings.startup.spool_directory,
+                           settings.startup.state_directory);
     start_resolver();
     auto host = runtime::ClientHost::open(
         loop_, {settings.startup.network, settings.startup.interfaces, resolver_->get_addresses()});
@@ -140,7 +143,7 @@ class Service final : private Task {
   }
 
   Expected<> run_until_stopped() {
-    loop_.run_until([this] { return is_stopping_ || next_configuration_; });
+    loop_.run_until([this] { return is_stopping_ || next_configuration_ || has_remount(); });
     return {};
   }
 
@@ -150,7 +153,8 @@ class Service final : private Task {
                         "uploads are paused; start the agent without --once and resume it");
     }
     const auto is_done = [this] {
-      return is_stopping_ || next_configuration_ || agent_->poll_drained(loop_.get_time());
+      return is_stopping_ || next_configuration_ || has_remount() ||
+             agent_->poll_drained(loop_.get_time());
     };
     // The second scan finds the files that changed unnoticed, such as through an open descriptor.
     loop_.run_until(is_done);
@@ -173,6 +177,9 @@ class Service final : private Task {
                     runtime::read_clock() + kFinalUnsentBackupTimeout);
   }
 
+  [[nodiscard]] bool has_remount() const {
+    return !is_stopping_ && remount_watch_ && remount_watch_->has_remount();
+  }
   [[nodiscard]] Handover make_handover() const { return agent_->make_handover(); }
 
   // Call it after stop(), if the process ends.
@@ -189,12 +196,14 @@ class Service final : private Task {
     loop_.run_until([&] { return *is_finished; }, runtime::read_clock() + kFinalSaveTimeout);
   }
 
+  // Call it last, if the process continues. Two removals must not share a quarantine.
+  bool stop_jobs() { return executor_.stop(kFinalSaveTimeout); }
+
   // Call it after stop(). Returns what the next service starts with, if one is needed.
   Expected<std::optional<Launch>> prepare_restart() {
-    if (is_stopping_ || !next_configuration_) return std::nullopt;
+    if (is_stopping_ || has_remount() || !next_configuration_) return std::nullopt;
     backup_stop_source_.request_stop();
-    // Two removals must not share a quarantine.
-    if (!executor_.stop(kFinalSaveTimeout)) {
+    if (!stop_jobs()) {
       return make_error(
           ErrorCause::kUnavailable,
           "a file system does not respond, so the new network or interfaces need a new process");
@@ -574,6 +583,7 @@ class Service final : private Task {
                           agent_->subtract_link_bytes(name, byte_count);
                         }};
   std::shared_ptr<DirectoryWatcher> watcher_ = std::make_shared<DirectoryWatcher>();
+  std::optional<RemountWatch> remount_watch_;
   std::unique_ptr<Disk> state_disk_;
   std::optional<runtime::NameResolver> resolver_;
   std::unique_ptr<runtime::ClientHost> host_;
@@ -589,24 +599,19 @@ class Service final : private Task {
   std::vector<runtime::EventLoop::Registration> registrations_;
 };
 
-}  // namespace
-
-Expected<> run_service(const SettingsSource& source, bool exits_when_drained) {
-  runtime::block_signals({SIGHUP, SIGINT, SIGTERM, SIGPIPE});
-  runtime::configure_client_heap();
+// Returns true if it has stopped for another file system at spool_dir or state_dir.
+Expected<bool> run_until_remount(const SettingsSource& source, bool exits_when_drained,
+                                 const std::shared_ptr<DescriptorStore>& descriptor_store) {
   Expected<Configuration> configuration = load_configuration(source);
   HAUL_TRY(configuration);
   config::apply_log_config(configuration->settings.log);
   HAUL_TRY(check_kernel_support());
+  if (!wait_for_state_mount(configuration->settings.startup.state_directory)) return false;
   const auto spool_lock =
       lock_directory(configuration->settings.startup.spool_directory, "spool", "agent");
   HAUL_TRY(spool_lock);
-  raise_descriptor_limit();
-  // Each worker thread would otherwise keep the free memory of an arena of its own.
-  ::mallopt(M_ARENA_MAX, 2);
 
   const std::filesystem::path spool_directory = configuration->settings.startup.spool_directory;
-  const auto descriptor_store = std::make_shared<DescriptorStore>();
 
   Handover handover;
   const auto backups = std::make_shared<LogBackups>(
@@ -615,7 +620,7 @@ Expected<> run_service(const SettingsSource& source, bool exits_when_drained) {
     config::apply_log_config(launch.configuration.settings.log);
     Service service(source, launch, exits_when_drained, backups, descriptor_store);
     if (Expected<> result = service.start(handover); !result) {
-      if (!launch.previous) return result;
+      if (!launch.previous) return make_unexpected(result.error());
       launch = {*launch.previous,
                 std::nullopt,
                 {{launch.configuration.settings.startup, result.error()}}};
@@ -629,10 +634,30 @@ Expected<> run_service(const SettingsSource& source, bool exits_when_drained) {
     HAUL_TRY(next_launch);
     if (!*next_launch) {
       service.preserve_logs();
-      return result;
+      if (!service.has_remount()) return result.map([] { return false; });
+      if (service.stop_jobs()) return true;
+      return make_error(ErrorCause::kUnavailable,
+                        "a file system does not respond, so the new mount needs a new process");
     }
     handover = service.make_handover();
     launch = **next_launch;
+  }
+}
+
+}  // namespace
+
+Expected<> run_service(const SettingsSource& source, bool exits_when_drained) {
+  runtime::block_signals({SIGHUP, SIGINT, SIGTERM, SIGPIPE});
+  runtime::configure_client_heap();
+  raise_descriptor_limit();
+  // Each worker thread would otherwise keep the free memory of an arena of its own.
+  ::mallopt(M_ARENA_MAX, 2);
+  const auto descriptor_store = std::make_shared<DescriptorStore>();
+  while (true) {
+    const Expected<bool> has_remount =
+        run_until_remount(source, exits_when_drained, descriptor_store);
+    if (has_remount != true) return has_remount.map([](bool) {});
+    spdlog::info("starting again, since spool_dir or state_dir is on another file system");
   }
 }
 

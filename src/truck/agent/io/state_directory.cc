@@ -1,8 +1,12 @@
 #include "truck/agent/io/state_directory.h"
 
 #include <fcntl.h>
+#include <sys/stat.h>
+
+#include <mutex>
 
 #include "base/file.h"
+#include "truck/agent/io/descriptor_path.h"
 #include "truck/source/posix_file.h"
 
 namespace haul::agent {
@@ -10,12 +14,42 @@ namespace {
 
 using upload::make_file_error;
 
+// Keeps the directory that its path first led to. Otherwise the agent would overwrite the state on
+// a file system that is mounted later. Thread-safe.
+class PinnedDirectory {
+ public:
+  explicit PinnedDirectory(std::filesystem::path path) : path_(std::move(path)) {}
+
+  // For messages.
+  [[nodiscard]] const std::filesystem::path& get_path() const { return path_; }
+
+  // For system calls. It follows the path again after the directory was deleted.
+  std::filesystem::path resolve_path() {
+    const std::scoped_lock lock(mutex_);
+    if (struct stat status{}; !descriptor_.is_valid() ||
+                              (::fstat(descriptor_.get(), &status) == 0 && status.st_nlink == 0)) {
+      FileDescriptor current(::open(path_.c_str(), O_PATH | O_DIRECTORY | O_CLOEXEC));
+      if (!current.is_valid()) return path_;
+      // Earlier results stay valid.
+      descriptor_.is_valid() ? void(::dup3(current.get(), descriptor_.get(), O_CLOEXEC))
+                             : void(descriptor_ = std::move(current));
+    }
+    return get_descriptor_path(descriptor_.get());
+  }
+
+ private:
+  std::filesystem::path path_;
+  std::mutex mutex_;
+  FileDescriptor descriptor_;
+};
+
 // A descriptor that stays open for writing would keep the file system from being remounted
 // read-only, so each call opens the file. fdatasync() still reports a write error that nobody has
 // seen.
 class StateFile final : public File {
  public:
-  explicit StateFile(std::filesystem::path path) : path_(std::move(path)) {}
+  StateFile(std::shared_ptr<PinnedDirectory> directory, const std::string& name)
+      : directory_(std::move(directory)), path_(directory_->get_path() / name) {}
 
   Expected<> read(std::uint64_t offset, MutableBytes output) override {
     const Expected<std::size_t> size = upload::read_at(open_path(O_RDONLY), offset, output, path_);
@@ -40,7 +74,7 @@ class StateFile final : public File {
   Expected<> punch_hole(std::uint64_t, std::uint64_t) override { return {}; }
 
   Expected<std::uint64_t> get_size() override {
-    return upload::read_stat_at(AT_FDCWD, path_.c_str(), path_).map([](const auto& stat) {
+    return upload::read_stat_at(AT_FDCWD, resolve_path().c_str(), path_).map([](const auto& stat) {
       return stat ? stat->size : 0;
     });
   }
@@ -48,8 +82,12 @@ class StateFile final : public File {
   Expected<> check_access(int flags) { return check_result("open", open_path(flags).is_valid()); }
 
  private:
+  [[nodiscard]] std::filesystem::path resolve_path() const {
+    return directory_->resolve_path() / path_.filename();
+  }
+
   [[nodiscard]] FileDescriptor open_path(int flags) const {
-    return FileDescriptor(::open(path_.c_str(), flags | O_CLOEXEC, 0640));
+    return FileDescriptor(::open(resolve_path().c_str(), flags | O_CLOEXEC, 0640));
   }
 
   [[nodiscard]] Expected<> check_result(std::string_view operation, bool has_succeeded) const {
@@ -57,6 +95,7 @@ class StateFile final : public File {
     return {};
   }
 
+  std::shared_ptr<PinnedDirectory> directory_;
   std::filesystem::path path_;
 };
 
@@ -66,8 +105,8 @@ class StateFileSystem final : public FileSystem {
 
   Expected<std::shared_ptr<File>> create_file(const std::string& name) override {
     std::error_code error;  // open_with_flags() reports it.
-    std::filesystem::create_directories(directory_, error);
-    std::ignore = haul::sync_directory(directory_ / "..");
+    std::filesystem::create_directories(resolve_path(), error);
+    std::ignore = haul::sync_directory(resolve_path() / "..");
     return open_with_flags(name, O_WRONLY | O_CREAT | O_TRUNC);
   }
 
@@ -76,19 +115,20 @@ class StateFileSystem final : public FileSystem {
   }
 
   Expected<> rename_file(const std::string& old_name, const std::string& new_name) override {
-    if (::rename((directory_ / old_name).c_str(), (directory_ / new_name).c_str()) == 0) return {};
+    if (::rename((resolve_path() / old_name).c_str(), (resolve_path() / new_name).c_str()) == 0)
+      return {};
     return make_file_error("rename", directory_ / old_name);
   }
 
   Expected<> remove_file(const std::string& name) override {
-    if (::unlink((directory_ / name).c_str()) == 0) return {};
+    if (::unlink((resolve_path() / name).c_str()) == 0) return {};
     return make_file_error("delete", directory_ / name);
   }
 
   Expected<std::vector<std::string>> list_files() override {
     std::vector<std::string> names;
     std::error_code error;
-    for (std::filesystem::directory_iterator entry(directory_, error), end; entry != end;
+    for (std::filesystem::directory_iterator entry(resolve_path(), error), end; entry != end;
          entry.increment(error)) {
       names.push_back(entry->path().filename());
     }
@@ -97,25 +137,29 @@ class StateFileSystem final : public FileSystem {
   }
 
   Expected<> sync_directory() override {
-    if (!haul::sync_directory(directory_)) return make_file_error("sync", directory_);
+    if (!haul::sync_directory(resolve_path())) return make_file_error("sync", directory_);
     return {};
   }
 
   Expected<DiskSpace> get_space() override {
     std::error_code error;
-    const std::filesystem::space_info space = std::filesystem::space(directory_, error);
+    const std::filesystem::space_info space = std::filesystem::space(resolve_path(), error);
     if (error) return make_file_error("stat", directory_);
     return DiskSpace{space.capacity, space.available};
   }
 
  private:
+  std::filesystem::path resolve_path() { return pinned_directory_->resolve_path(); }
+
   Expected<std::shared_ptr<File>> open_with_flags(const std::string& name, int flags) {
-    auto file = std::make_shared<StateFile>(directory_ / name);
+    auto file = std::make_shared<StateFile>(pinned_directory_, name);
     HAUL_TRY(file->check_access(flags));
     return file;
   }
 
   std::filesystem::path directory_;
+  std::shared_ptr<PinnedDirectory> pinned_directory_ =
+      std::make_shared<PinnedDirectory>(directory_);
 };
 
 class StateDisk final : public Disk {

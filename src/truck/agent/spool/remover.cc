@@ -83,13 +83,18 @@ void Remover::start_batch(const std::string& directory) {
   };
   batch.searches_directory |= std::ranges::any_of(unrestored_paths_, is_in_directory);
   const auto report = std::make_shared<RemovalReport>();
-  auto job = [report, file_system = file_system_, directory,
+  const auto readings = std::make_shared<VolumeReadings>();
+  auto job = [report, readings, file_system = file_system_, directory,
+              volumes = batch.retired_records.empty() ? std::set<std::string>()
+                                                      : volumes_.list_directories(directory),
               removals = std::exchange(batch.removals, {}), detects_writers = detects_writers_,
               searches_directory = batch.searches_directory] {
     *report = remove_files(*file_system, directory, removals, detects_writers, searches_directory);
+    *readings = read_volumes(*file_system, volumes);
   };
   jobs_.make_executor(JobPurpose::kRemove, batch.device, 0)(
-      std::move(job), [this, report, directory, is_in_directory] {
+      std::move(job), [this, report, readings, directory, is_in_directory] {
+        for (const auto& [volume, identity] : *readings) volumes_.handle_reading(volume, identity);
         std::erase_if(unrestored_paths_, is_in_directory);
         finish_batch(std::exchange(batches_.at(directory).running, {}), *report);
         start_batch(directory);
@@ -98,7 +103,11 @@ void Remover::start_batch(const std::string& directory) {
 
 void Remover::finish_batch(const Batch& batch, const RemovalReport& report) {
   unrestored_paths_.insert(report.unrestored_paths.begin(), report.unrestored_paths.end());
-  for (const std::uint64_t number : batch.retired_records) instances_.erase_missing_record(number);
+  for (const std::uint64_t number : batch.retired_records) instances_.release_record(number);
+  volumes_.hold_records();
+  for (const std::uint64_t number : batch.retired_records) {
+    if (!instances_.is_claimed(number)) instances_.erase_missing_record(number);
+  }
   for (std::size_t index = 0; index < report.results.size(); ++index) {
     if (const Request handler = batch.removal_handlers[index].lock()) {
       (*handler)(report.results[index]);

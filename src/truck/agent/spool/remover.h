@@ -2,8 +2,8 @@
 #pragma once
 
 #include "truck/agent/core/job_queue.h"
-#include "truck/agent/state/instance_table.h"
 #include "truck/agent/state/quarantine.h"
+#include "truck/agent/state/volume_table.h"
 
 namespace haul::agent {
 
@@ -16,7 +16,8 @@ class Remover {
   using Request = std::shared_ptr<Handler>;
 
   // `jobs` must not be processed after the remover's destruction.
-  Remover(JobQueue& jobs, InstanceTable& instances) : jobs_(jobs), instances_(instances) {}
+  Remover(JobQueue& jobs, InstanceTable& instances, VolumeTable& volumes)
+      : jobs_(jobs), instances_(instances), volumes_(volumes) {}
   void set_file_system(std::shared_ptr<SpoolFileSystem> file_system, bool detects_writers);
 
   // The result is false if the file has another version or a writer.
@@ -24,6 +25,7 @@ class Remover {
   // Returns the files in the quarantine of `directory` to their names.
   [[nodiscard]] Request restore_quarantine(const std::string& directory, Handler handler);
   // Erases an unclaimed record whose file is gone, once a power loss cannot bring the file back.
+  // Leaves it to the VolumeTable instead if the file's volume is absent.
   void retire_record(std::uint64_t number);
   // Claims the record, and returns a function that retires it.
   [[nodiscard]] std::function<void()> defer_retirement(std::uint64_t number);
@@ -61,6 +63,7 @@ class Remover {
 
   JobQueue& jobs_;
   InstanceTable& instances_;
+  VolumeTable& volumes_;
   std::shared_ptr<SpoolFileSystem> file_system_;
   bool detects_writers_ = true;
   std::uint64_t restoration_count_ = 0;

@@ -80,6 +80,7 @@ void Scanner::request_listing(const std::string& directory) {
 
 void Scanner::process(TimePoint now) {
   detect_stalls(now);
+  if (volume_change_count_ != context_.volumes.get_change_count()) request_scan();
   if (scan_ && unscanned_directories_.empty()) {
     for (const std::string& directory : stalled_directories_) {
       record_error(directory,
@@ -90,7 +91,8 @@ void Scanner::process(TimePoint now) {
     observer_.handle_scan_end(*std::exchange(scan_, std::nullopt));
   }
   if (!scan_ && now >= next_scan_time_) {
-    scan_ = {.start_time = now};
+    scan_ = {.start_time = now, .volume_change_count = context_.volumes.get_change_count()};
+    volume_change_count_ = scan_->volume_change_count;
     next_scan_time_ = kNever;
     observer_.handle_scan_start();
     request_listing("");
@@ -131,7 +133,7 @@ void Scanner::start_job(const std::string& directory) {
   if (!std::exchange(work.needs_listing, false)) return observe_files(directory, work);
   work.restoration_count = context_.remover.get_restoration_count();
   jobs_.submit_job([file_system = context_.config.file_system,
-                    directory] { return file_system->list_directory(directory); },
+                    directory] { return read_listing(*file_system, directory); },
                    std::bind_front(&Scanner::handle_listing, this, directory));
 }
 
@@ -155,23 +157,36 @@ void Scanner::finish_job(const std::string& directory) {
   }
 }
 
-void Scanner::handle_listing(const std::string& directory,
-                             Expected<std::vector<DirectoryEntry>> entries) {
-  if (!entries) {
-    const ErrorCause cause = entries.error().cause;
+Expected<Scanner::Listing> Scanner::read_listing(SpoolFileSystem& file_system,
+                                                 const std::string& directory) {
+  const Expected<VolumeIdentity> volume = file_system.read_volume(directory);
+  HAUL_TRY(volume);
+  return file_system.list_directory(directory).map([&](std::vector<DirectoryEntry> entries) {
+    return Listing{std::move(entries), *volume, file_system.read_volume(directory) != *volume};
+  });
+}
+
+void Scanner::handle_listing(const std::string& directory, Expected<Listing> listing) {
+  if (!listing) {
+    const ErrorCause cause = listing.error().cause;
     // The root of an ext4 file system has this directory, which only root can read.
     const bool is_expected =
         !directory.empty() && (cause == ErrorCause::kNotFound ||
                                (cause == ErrorCause::kPermissionDenied &&
                                 get_base_name(remove_final_slash(directory)) == "lost+found"));
-    if (!is_expected) record_error(directory, entries.error());
+    if (!is_expected) record_error(directory, listing.error());
     return finish_job(directory);
   }
+  if (listing->is_remounted) {
+    request_listing(directory);
+    return finish_job(directory);
+  }
+  context_.volumes.handle_reading(directory, listing->volume);
   observer_.handle_directory(directory, /*is_changed=*/false);
   std::vector<std::string>& names = directories_.at(directory).listed_names;
   names.clear();
   bool has_quarantine = false;
-  for (auto& [base_name, is_directory] : *entries) {
+  for (auto& [base_name, is_directory] : listing->entries) {
     has_quarantine |= is_quarantine_entry(base_name, is_directory);
     if (is_ignored(context_.config.spool.ignore_list, directory + base_name, is_directory))
       continue;
@@ -221,6 +236,7 @@ void Scanner::observe_files(const std::string& directory, DirectoryWork& work) {
           const auto outdated = outdated_files.find(paths[index]);
           if (stat && outdated != outdated_files.end() && is_unmodified(*stat, outdated->second))
             continue;
+          if (stat) context_.volumes.handle_file(paths[index]);
           observer_.handle_observation(paths[index], stat ? std::optional(*stat) : std::nullopt);
         }
         finish_job(directory);

@@ -10,6 +10,7 @@ bool is_excluded(const IgnoreList& ignore_list, const std::string& path, bool is
 
 struct ScanResult {
   TimePoint start_time;
+  std::uint64_t volume_change_count = 0;  // The VolumeTable's, at the start.
   std::map<std::string, Error> directory_errors;
 
   [[nodiscard]] bool has_covered(const std::string& path) const;
@@ -61,11 +62,19 @@ class Scanner final : public Task {
   };
   using Directories = std::map<std::string, DirectoryWork>;
 
+  struct Listing {
+    std::vector<DirectoryEntry> entries;
+    VolumeIdentity volume;
+    bool is_remounted = false;  // During the listing, so `entries` may be of another volume.
+  };
+
+  // Blocks.
+  static Expected<Listing> read_listing(SpoolFileSystem& file_system, const std::string& directory);
   void request_listing(const std::string& directory);
   void detect_stalls(TimePoint now);
   void start_job(const std::string& directory);
   void finish_job(const std::string& directory);
-  void handle_listing(const std::string& directory, Expected<std::vector<DirectoryEntry>> entries);
+  void handle_listing(const std::string& directory, Expected<Listing> listing);
   void restore_quarantine(const std::string& directory);
   void observe_files(const std::string& directory, DirectoryWork& work);
   void record_error(const std::string& directory, const Error& error);
@@ -80,6 +89,7 @@ class Scanner final : public Task {
   std::set<std::string> unscanned_directories_;
   std::optional<ScanResult> scan_;
   TimePoint next_scan_time_;
+  std::uint64_t volume_change_count_ = 0;  // Of the latest scan.
   upload::JobScope jobs_;
 };
 

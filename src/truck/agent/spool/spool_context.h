@@ -16,6 +16,7 @@ struct SpoolContext {
   JobQueue& jobs;
   Remover& remover;
   control::RequestTable& requests;
+  VolumeTable& volumes;
   // Both are false while a configuration that may protect some files is not in effect.
   bool may_save_files = true;  // Upload them, and then remove them.
   bool may_drop_files = true;  // Delete them unsaved.

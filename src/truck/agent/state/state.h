@@ -83,6 +83,18 @@ struct FirstObservation {
   bool operator==(const FirstObservation&) const = default;
 };
 
+// See VolumeTable.
+struct Volume {
+  std::string directory;
+  VolumeIdentity identity;
+  bool has_had_file = false;
+  std::optional<std::int64_t> absence_start_ms;  // In run time; empty while it is present.
+  std::vector<std::uint64_t> record_numbers;     // Of its files, while it is absent.
+
+  HAUL_FIELDS(directory, identity, has_had_file, absence_start_ms, record_numbers)
+  bool operator==(const Volume&) const = default;
+};
+
 struct TruckState {
   bool is_paused = false;
   std::int64_t time_lower_bound = 0;
@@ -114,13 +126,15 @@ struct TruckState {
   std::string slow_control_link;
   SocketAddress slow_control_server;
   std::string previous_boot_id;
+  std::vector<Volume> volumes;
 
   HAUL_FIELDS(is_paused, time_lower_bound, link_usage, link_bindings, epoch, run_time_ms,
               learned_servers, server_names, format1_change_time_ns, dropped_file_count,
               dropped_bytes, last_error, last_error_unix_seconds, reported_exhausted_links,
               learned_aliases, last_drop_unix_seconds, exhaustion_report_unix_seconds,
               has_subscribed, confirmed_unix_seconds, clock_steps, boot_id, boot_date_ns,
-              confirmed_boot_unix_seconds, slow_control_link, slow_control_server, previous_boot_id)
+              confirmed_boot_unix_seconds, slow_control_link, slow_control_server, previous_boot_id,
+              volumes)
   bool operator==(const TruckState&) const = default;
 };
 

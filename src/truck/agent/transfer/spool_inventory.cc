@@ -99,7 +99,7 @@ void SpoolInventory::handle_truncation(std::uint64_t number, const FileStat& sta
 }
 
 void SpoolInventory::update(TimePoint scan_start_time,
-                            const std::vector<std::string>& unread_directories) {
+                            const std::vector<control::UnreadDirectory>& unread_directories) {
   if (context_.now < next_update_time_) return;
   next_update_time_ = context_.now + kIntervalPerFile * std::ssize(backlog_.get_entries());
   const auto walker = std::bind_front(&SpoolInventory::visit_files, this);

@@ -20,7 +20,8 @@ class SpoolInventory {
   // See TransferObserver.
   void handle_truncation(std::uint64_t number, const FileStat& stat, TimePoint intact_time);
   // `scan_start_time` is that of the last finished scan. Visits the files at a bounded rate.
-  void update(TimePoint scan_start_time, const std::vector<std::string>& unread_directories);
+  void update(TimePoint scan_start_time,
+              const std::vector<control::UnreadDirectory>& unread_directories);
 
   void visit_files(const control::FileVisitor& visitor) const;
   [[nodiscard]] const control::SpoolSummary& get_summary() const { return summary_; }

@@ -24,6 +24,9 @@ class FaultySpool final : public SpoolFileSystem {
     if (directory != faults->unreadable_directory) return base_->list_directory(directory);
     return make_error(ErrorCause::kPermissionDenied, "cannot list {}", directory);
   }
+  Expected<VolumeIdentity> read_volume(const std::string& directory) override {
+    return base_->read_volume(directory);
+  }
   Expected<FileStat> read_stat(const std::string& path) override { return base_->read_stat(path); }
   Expected<std::shared_ptr<SpoolFile>> open_file(const std::string& path) override {
     return base_->open_file(path).map([&](const auto& file) -> std::shared_ptr<SpoolFile> {
