@@ -244,6 +244,63 @@ def test_double_click_requests_one_file_and_a_search_counts_its_matches(testbed,
     browser.wait_for_text("#spool", "50 of 60 matches")
 
 
+def click_position(browser, x, y):
+    for event_type in ("mouseMoved", "mousePressed", "mouseReleased"):
+        browser.driver.execute_cdp_cmd("Input.dispatchMouseEvent", {
+            "type": event_type, "button": "left", "clickCount": 1, "x": x, "y": y})
+
+
+@pytest.mark.parametrize("file_count", [5, 40])
+def test_rows_stay_in_position_while_their_files_are_requested_and_saved(testbed, browser,
+                                                                         file_count):
+    names = [f"cam/{index:02}" for index in range(file_count)]
+    server = open_spool(testbed, browser, names).route.server
+    browser.evaluate_script(
+        "document.querySelector('#spool tr:nth-child(2) button').scrollIntoView({block: 'center'})")
+    boxes = browser.evaluate_script("[...document.querySelectorAll('#spool td button')]"
+                                    ".map((button) => button.getBoundingClientRect())")
+    for count, box in enumerate(boxes[1:4], 1):
+        click_position(browser, box["x"] + box["width"] / 2, box["y"] + box["height"] / 2)
+        wait_until(lambda: browser.list_texts("#requests .badge") == ["done"] * count, "the file")
+        # The page then wants a new listing, which lacks the saved file.
+        server.run_admin("list", "--truck", "truck-1", "--on-truck", "--refresh")
+        browser.evaluate_script("void (performance.now = ((now) => () => now() + 1e5)"
+                                "(performance.now.bind(performance)))")
+    assert [upload["name"] for upload in list_uploads(server)] == names[1:4]
+    click_position(browser, 5, 5)
+    browser.wait_for_text("#spool", f"of {file_count - 3} files")
+
+
+def test_request_that_lost_its_file_has_failed(testbed, browser):
+    agent = open_spool(testbed, browser, ["cam/00", "cam/01"])
+    agent.run_control("pause")
+    browser.click_element("#spool button", "Request")
+    browser.wait_for_text("#requests", "0 of 1 file saved")
+    (agent.spool / "cam/00").unlink()
+    browser.wait_for_text("#requests .badge.critical", "failed")
+
+
+def test_search_finds_overlapping_recordings_and_admits_an_incomplete_list(testbed, browser):
+    agent = Agent(open_route(testbed),
+                  'rule = [{pattern = "*", on_request = true, segment_duration = "60s"}]\n')
+    start_of_1400 = 1_772_373_600  # 2026-03-01 14:00 UTC.
+    for index in range(20_001):
+        path = agent.spool / f"{index:05}"
+        path.touch()
+        os.utime(path, (start_of_1400 + 60 * (index + 1),) * 2)
+    agent.start()
+    browser.driver.get(start_console(agent.route.server)[1] + "#truck?name=truck-1")
+    browser.wait_for_text("#spool", "of 20,001 files")
+    for text, expected_count, expected_name in [("2026-03-01 14:03:10", 1, "00003"),
+                                                ("14:03:10", 14, "18723")]:
+        browser.type_text("#spool [name=search]", text)
+        wait_until(lambda: len(browser.list_texts("#spool tbody tr")) == expected_count, text)
+        browser.wait_for_text("#spool tbody tr:first-child", expected_name)
+    browser.type_text("#spool [name=search]", "00000")
+    browser.wait_for_text("#spool .empty", "None of the 20,000 files in the list matches")
+    browser.wait_for_text("#spool .notice", "The list omits 1 file.")
+
+
 def test_saved_files_follow_the_server_and_a_double_click_turns_two_pages(testbed, browser):
     tier = IngestTier(testbed, "")
     [server] = tier.servers

@@ -9,13 +9,38 @@ export function createElement(tag, children = [], properties = {}) {
   return element;
 }
 
+// Unlike :hover, it stays valid when the element under the pointer is replaced. Null for a finger, which never leaves.
+let pointer = null;
+let anchorSection = null; // The last one that was pointed at.
+for (const type of ["pointermove", "pointerdown"]) {
+  document.addEventListener(type, (event) => {
+    pointer = event.pointerType === "touch" ? null : {x: event.clientX, y: event.clientY};
+    anchorSection = event.target.closest("main > section");
+  });
+}
+document.documentElement.addEventListener("pointerleave", () => {
+  pointer = null;
+});
+
+export function isPointerOver(element) {
+  return Boolean(element && pointer) && element.contains(document.elementFromPoint(pointer.x, pointer.y));
+}
+
+// Scrolls, so that a change above the section under the pointer does not move that section.
+function keepAnchorPosition(change) {
+  const readPosition = () => (anchorSection ? anchorSection.getBoundingClientRect().top : 0);
+  const position = readPosition();
+  change();
+  if (anchorSection && anchorSection.isConnected) window.scrollBy(0, readPosition() - position);
+}
+
 // Keeps equal content, so that a refresh disturbs no selection, and restores the focus by id.
 export function setChildren(container, children) {
   const replacement = container.cloneNode();
   replacement.append(...createElement("div", children).childNodes);
   if (replacement.isEqualNode(container)) return;
   const focusedId = container.contains(document.activeElement) && document.activeElement.id;
-  container.replaceChildren(...replacement.childNodes);
+  keepAnchorPosition(() => container.replaceChildren(...replacement.childNodes));
   const focused = focusedId && document.getElementById(focusedId);
   if (focused) focused.focus({preventScroll: true});
 }

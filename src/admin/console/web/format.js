@@ -10,6 +10,12 @@ export const formatLabel = (identifier) => identifier.replace(/_/g, " ");
 
 export const formatTime = (time) => (time ? `${time.slice(0, 10)} ${time.slice(11, 19)}` : "–");
 
+// Omits the second date if it equals the first.
+export function formatRecording({recording_start_time: start, modification_time: end}) {
+  if (!start || !end) return formatTime(start || end);
+  return `${formatTime(start)} – ${formatTime(end).slice(start.slice(0, 10) === end.slice(0, 10) ? 11 : 0)}`;
+}
+
 export function formatBytes(byteCount) {
   const exponent = Math.floor(Math.log10(Math.max(byteCount, 1)) / 3);
   return `${(byteCount / 1000 ** exponent).toFixed(exponent ? 1 : 0)} ${BYTE_UNITS[exponent]}`;

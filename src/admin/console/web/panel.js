@@ -39,7 +39,7 @@ export function createPanel(load, render) {
 export function createRangeForm(textInput, button, submit) {
   const [since, until] = ["since", "until"].map((name) => createElement("input", [], {type: "datetime-local", name}));
   const readTime = (input) => input.value && `${input.value}Z`;
-  const fields = [textInput, createElement("label", ["modified from ", since]),
+  const fields = [textInput, createElement("label", ["recorded from ", since]),
     createElement("label", ["until ", until, " UTC"]), button];
   button.onclick = (event) => event.detail <= 1;
   return createElement("form.toolbar", fields, {onsubmit(event) {

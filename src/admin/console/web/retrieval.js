@@ -1,10 +1,11 @@
 // The files that are still on a truck, and the requests for them.
 
 import {callApi} from "./client.js";
-import {createBadge, createElement, createNotice, createSection, createTable} from "./elements.js";
-import {formatBytes, formatCount, formatFileCount, formatLabel, formatTime} from "./format.js";
+import {createBadge, createElement, createNotice, createSection, createTable, isPointerOver} from "./elements.js";
+import {formatBytes, formatCount, formatFileCount, formatLabel, formatRecording, formatTime} from "./format.js";
 import {createPanel, createRangeForm, createTextInput} from "./panel.js";
 import {getNameHex, makeLiteralPattern} from "./pattern.js";
+import {createFileFilter} from "./search.js";
 
 const MAX_ENDED_REQUEST_COUNT = 10;
 const MAX_FILE_COUNT = 50;
@@ -14,6 +15,16 @@ const STATE_TONES = new Map([["done", "good"], ["uploading", "good"], ["pending"
 const isOpen = (request) => ["pending", "uploading"].includes(request.state);
 
 const createStateBadge = ({state}) => createBadge(formatLabel(state), STATE_TONES.get(state));
+
+const hasUnsavedFile = (request) => request.saved_file_count < request.matched_file_count;
+
+const createRequestBadge = (request) => createStateBadge(
+  request.state === "done" && hasUnsavedFile(request) ? {state: "failed"} : request);
+
+function describeEmptySearch({files, omitted_file_count: omittedCount}) {
+  if (omittedCount === 0) return files.length ? "No file matches the search." : "The spool was empty.";
+  return `None of the ${formatFileCount(files.length)} in the list matches.`;
+}
 
 function describeProgress(request) {
   if (request.state === "pending") return "waiting for the truck";
@@ -40,9 +51,9 @@ export function createRequestsSection(truck, handleSavedFiles, handleRequests) {
   const describeRange = ({since, until}) => (since || until ? `${formatTime(since)} to ${formatTime(until)}` : "any");
   const columns = [
     {title: "Pattern", kind: "text", render: (request) => request.pattern},
-    {title: "Modified (UTC)", render: describeRange},
+    {title: "Recorded (UTC)", render: describeRange},
     {title: "Requested (UTC)", render: (request) => `${formatTime(request.creation_time)} by ${request.operator}`},
-    {title: "State", render: createStateBadge},
+    {title: "State", render: createRequestBadge},
     {title: "Progress", render: describeProgress},
     {title: "", kind: "number", render: (request) => isOpen(request) && createCancelButton(request)},
   ];
@@ -69,12 +80,17 @@ export function createSpoolSection(truck, handleRequest) {
   let orderedVersion = 0;
   const requestIds = new Map(); // By the bytes of the name, since its text may be ambiguous.
 
-  // A listing has up to 100,000 files, so a search or a poll uses the last one.
+  const hasPointerOverRows = () => isPointerOver(panel.element.querySelector("tbody"));
+
+  // A listing has up to 100,000 files, so a search or a poll uses the last one. Another one would
+  // also move the rows under the pointer.
   async function getListing() {
+    if (listing && hasPointerOverRows()) return listing;
     if (listing && listing.order_version >= orderedVersion && performance.now() - fetchTimeMs < MAX_LISTING_AGE_MS) {
       return listing;
     }
     return callApi("/v1/spool", {truck}).then((response) => {
+      if (listing && hasPointerOverRows()) return listing;
       response.files.sort((left, right) => Date.parse(right.modification_time) - Date.parse(left.modification_time));
       if (listing && listing.report_time !== response.report_time) requestIds.clear();
       [listing, fetchTimeMs] = [response, performance.now()];
@@ -102,19 +118,20 @@ export function createSpoolSection(truck, handleRequest) {
 
   const columns = [
     {title: "Name", kind: "text", render: (file) => file.name},
-    {title: "Modified (UTC)", render: (file) => formatTime(file.modification_time)},
+    {title: "Recorded (UTC)", render: formatRecording},
     {title: "Size", kind: "number", render: (file) => formatBytes(file.size)},
     {title: "State", render: createStateBadge},
     {title: "", kind: "number", render: createRequestButton},
   ];
   const panel = createPanel(getListing, (spool) => {
-    const matches = spool.files.filter(
-      (file) => `${file.name} ${formatTime(file.modification_time)}`.includes(search.value));
+    const matches = spool.files.filter(createFileFilter(search.value));
     const files = matches.slice(0, MAX_FILE_COUNT);
     const totalCount = spool.files.length + spool.omitted_file_count;
     return [
       spool.order_version < orderedVersion && createNotice("Waiting for the truck to send a new list.", ""),
-      createTable(columns, files, spool.files.length ? "No file matches the search." : "The spool was empty."),
+      spool.omitted_file_count > 0 && createNotice(`The list omits ${formatFileCount(spool.omitted_file_count)}. `
+        + "A request by pattern and time finds those too.", "warning"),
+      createTable(columns, files, describeEmptySearch(spool)),
       matches.length > files.length && createNotice(
         `Only the newest ${files.length} of ${formatCount(matches.length)} matches are shown. Narrow the search.`, ""),
       createElement("div.toolbar.muted",

@@ -2,7 +2,7 @@
 
 import {callApi, makeUrl} from "./client.js";
 import {createBadge, createElement, createSection, createTable} from "./elements.js";
-import {formatBytes, formatTime} from "./format.js";
+import {formatBytes, formatRecording, formatTime} from "./format.js";
 import {createPanel, createRangeForm, createTextInput} from "./panel.js";
 
 const PAGE_SIZE = 100;
@@ -40,7 +40,7 @@ function describeState(upload) {
 
 const COLUMNS = [
   {title: "Name", kind: "text", render: (upload) => upload.name},
-  {title: "Modified (UTC)", render: (upload) => formatTime(upload.modification_time)},
+  {title: "Recorded (UTC)", render: formatRecording},
   {title: "Saved (UTC)", render: (upload) => formatTime(upload.completion_time)},
   {title: "Size", kind: "number", render: ({committed_offset: size}) => size === null ? "-" : formatBytes(size)},
   {title: "State", render: describeState},

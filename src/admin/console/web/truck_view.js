@@ -87,5 +87,6 @@ export function createTruckView(query, {signal}) {
     signal);
   report.element.id = "report";
   const heading = createElement("div.heading", [createElement("h1", name), badges]);
-  return {title: name, elements: [heading, report.element, requests.element, spool.element, savedFiles.element]};
+  // A new request must not move the rows of the spool.
+  return {title: name, elements: [heading, report.element, spool.element, requests.element, savedFiles.element]};
 }
