@@ -12,8 +12,10 @@ import pytest
 
 from harness import compute_sha256, open_route, wait_until
 from harness.agents import Agent
+from harness.releases import get_previous_binary
 
 SLOW_WORKLOAD = {"paths": [{"name": "a", "rate_mbit": 12}, {"name": "b", "rate_mbit": 6}]}
+QUARANTINE = ".haul-removing.7c41e9b2"
 SHORT_SETTLE_TIME = '[spool]\nsettle_time = "200ms"\n'
 
 
@@ -143,11 +145,24 @@ def test_file_keeps_its_completion_when_the_agent_dies_during_its_removal(testbe
     for system_call in ("renameat,renameat2", "unlinkat"):
         agent.add_file(system_call, 1000)
         agent.start(wrapper=[*inject_fault(system_call, "signal=KILL"),
-                             "--trace-path", agent.spool / ".haul-removing"]).wait()
+                             "--trace-path", agent.spool / QUARANTINE]).wait()
         versions = agent.list_versions()
         assert versions[-1]["name"] == system_call and agent.list_files()
         assert agent.start("--once").wait() == 0, agent.process.describe()
         assert agent.list_versions() == versions and not agent.list_files()
+
+
+def test_file_that_a_released_agent_left_in_its_quarantine_is_saved_once(testbed):
+    agent = Agent(open_route(testbed))
+    agent.add_file("logs/clip", 1000)
+    current_binary, testbed.binary = testbed.binary, get_previous_binary()
+    agent.start(wrapper=[*inject_fault("unlinkat", "signal=KILL"),
+                         "--trace-path", agent.spool / "logs/.haul-removing"]).wait()
+    testbed.binary = current_binary
+    assert agent.list_files() == {"logs/.haul-removing/clip"}
+    assert agent.start("--once").wait() == 0, agent.process.describe()
+    assert [version["name"] for version in agent.list_versions()] == ["logs/clip"]
+    assert not agent.list_files()
 
 
 def test_works_without_rename_noreplace(testbed):
@@ -210,8 +225,8 @@ def test_resumes_a_partial_upload_of_format_1(testbed):
 
 def test_recovers_a_file_whose_removal_was_interrupted(testbed):
     agent = Agent(open_route(testbed), SHORT_SETTLE_TIME)
-    agent.add_file("logs/.haul-removing/interrupted", 1000)
-    agent.hashes["logs/interrupted"] = agent.hashes.pop("logs/.haul-removing/interrupted")
+    agent.add_file(f"logs/{QUARANTINE}/interrupted", 1000)
+    agent.hashes["logs/interrupted"] = agent.hashes.pop(f"logs/{QUARANTINE}/interrupted")
     assert agent.start("--once").wait() == 0, agent.process.describe()
     assert os.listdir(agent.spool / "logs") == []
     assert agent.fetch_stored_hashes() == agent.hashes
@@ -229,7 +244,6 @@ def test_scan_restores_only_prefixed_names_with_a_valid_checksum(testbed):
     assert not agent.list_files()
 
 
-@pytest.mark.xfail(strict=True, raises=AssertionError, reason="known issue")
 def test_file_in_a_directory_with_the_quarantine_name_keeps_its_path(testbed):
     agent = Agent(open_route(testbed))
     agent.add_file(".haul-removing/clip", 1000)
@@ -239,13 +253,13 @@ def test_file_in_a_directory_with_the_quarantine_name_keeps_its_path(testbed):
 
 def test_file_with_the_quarantine_name_is_uploaded_and_blocks_no_removal(testbed):
     agent = Agent(open_route(testbed), SHORT_SETTLE_TIME)
-    for name in ("file/.haul-removing", "file/clip", "link/clip"):
+    for name in (f"file/{QUARANTINE}", "file/clip", "link/clip"):
         agent.add_file(name, 1000)
-    (agent.spool / "link/.haul-removing").symlink_to("absent")
+    (agent.spool / "link" / QUARANTINE).symlink_to("absent")
     assert agent.start("--once").wait() == 0, agent.process.describe()
     assert agent.fetch_stored_hashes() == agent.hashes
     assert os.listdir(agent.spool / "file") == []
-    assert os.listdir(agent.spool / "link") == [".haul-removing"]
+    assert os.listdir(agent.spool / "link") == [QUARANTINE]
 
 
 def test_moves_saved_files_without_replacing_one(testbed):

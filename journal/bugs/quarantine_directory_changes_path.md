@@ -1,4 +1,4 @@
-# A file in a directory named `.haul-removing` is saved under its parent (open)
+# A file in a directory named `.haul-removing` is saved under its parent
 
 **Found by:** code review
 
@@ -6,7 +6,7 @@
 
 **Cause:** The agent moves each saved file through that directory, and a scan restores whatever a power loss has left there.
 
-**Why it stays open:** Release 0.2.0 uses the directory without marking its files. [With checksums](reserved_prefix_changes_name.md), what a crash of
-that release has left would be uploaded under a wrong name.
+**Fix:** The agent's directory is `.haul-removing.7c41e9b2`, and the plain name is an ordinary one. A file that a crash of 0.2 has left there is
+recognized by its record; if the state is lost too, it is saved again under its present path. Telling the two by their mode fails on FAT.
 
-**Test:** `test_file_in_a_directory_with_the_quarantine_name_keeps_its_path`, an expected failure.
+**Test:** `test_file_in_a_directory_with_the_quarantine_name_keeps_its_path`.

@@ -232,7 +232,7 @@ class Recorder:
             drain_deadline = time.monotonic() + 100 if self.is_running else drain_deadline
             time.sleep(0.1)
             for path, (start, version) in list(pending.items()):
-                if not path.exists() and not glob.glob(f"{path.parent}/.haul-removing/*"):
+                if not path.exists() and not glob.glob(f"{path.parent}/.haul-removing.*/*"):
                     del pending[path]
                     self.record("agent_send", start, **version, exit_code=0)
             name = f"{random.choice(['keep', 'remove', 'erase'])}-{random.randrange(2)}"

@@ -258,8 +258,8 @@ TEST_F(VersionScheduleTest, SavedFileReturnsFromQuarantineAfterItsSuccessorHasAR
       [notify = spool.get_observer().handle_change](const std::string& path) {
         if (path != "clip.1") notify(path);
       };
-  ASSERT_TRUE(spool.create_directory(".haul-removing/") &&
-              spool.rename_file("clip", ".haul-removing/clip", false));
+  ASSERT_TRUE(spool.create_directory(".haul-removing.7c41e9b2/") &&
+              spool.rename_file("clip", ".haul-removing.7c41e9b2/clip", false));
   spool.close_writer(saved);
   spool_file(Buffer(2000, 'b'));
   ASSERT_TRUE(wait_for_uploads(2min));
@@ -274,8 +274,8 @@ TEST_F(VersionScheduleTest, FileThatCannotLeaveTheQuarantineKeepsItsRecordAndIts
   ++saved->writer_count;
   cluster_.run_for(1s);
   get_agent().kill_process();
-  ASSERT_TRUE(spool.create_directory(".haul-removing/") &&
-              spool.rename_file("clip", ".haul-removing/clip", false));
+  ASSERT_TRUE(spool.create_directory(".haul-removing.7c41e9b2/") &&
+              spool.rename_file("clip", ".haul-removing.7c41e9b2/clip", false));
   spool.close_writer(saved);
   spool.set_removal_denied(true);
   spool_file(Buffer(2000, 'b'));

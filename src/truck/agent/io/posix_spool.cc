@@ -106,7 +106,7 @@ class PosixSpool final : public SpoolFileSystem {
     const Expected<FileDescriptor> descriptor = open_directory(directory);
     HAUL_TRY(descriptor);
     // The watch precedes the listing, so that no file falls between them.
-    if (!directory.ends_with(fmt::format("{}/", kQuarantineName))) {
+    if (!directory.ends_with(fmt::format("{}/", kQuarantineDirectoryName))) {
       options_.watcher->watch_directory(*descriptor, directory);
     }
     const std::unique_ptr<DIR, int (*)(DIR*)> stream(::fdopendir(::dup(descriptor->get())),

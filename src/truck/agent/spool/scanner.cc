@@ -14,7 +14,7 @@ constexpr std::size_t kMaxActiveDirectoryCount = 4;
 constexpr std::size_t kStatCountPerJob = 256;
 
 bool is_quarantine_entry(std::string_view base_name, bool is_directory) {
-  return base_name == kQuarantineName ? is_directory : is_quarantine_name(base_name);
+  return base_name == kQuarantineDirectoryName ? is_directory : is_quarantine_name(base_name);
 }
 
 bool is_ignored(const IgnoreList& ignore_list, const std::string& path, bool is_directory) {

@@ -4,6 +4,7 @@
 
 #include <algorithm>
 
+#include "truck/agent/core/spool_path.h"
 #include "truck/agent/state/backup_path.h"
 
 namespace haul::agent {
@@ -160,6 +161,14 @@ std::optional<std::uint64_t> InstanceTable::find_record(const std::string& path,
     const FileRecord& record = get_record(number);
     if (is_available(record) && absl::ascii_isdigit(path.back()) && has_saved_stat(record, stat)) {
       return number;
+    }
+  }
+  // A crash of release 0.2 leaves a saved file in a directory that is now an ordinary one.
+  if (const std::string directory = get_directory(path); directory.ends_with(".haul-removing/")) {
+    for (const std::uint64_t number :
+         list_records_at(get_parent_directory(directory) + get_base_name(path))) {
+      if (is_available(get_record(number)) && has_saved_stat(get_record(number), stat))
+        return number;
     }
   }
   for (const std::uint64_t number : followed_numbers_) {

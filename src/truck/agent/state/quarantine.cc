@@ -29,7 +29,7 @@ class Quarantine {
              RemovalReport& report)
       : file_system_(file_system),
         directory_(directory),
-        subdirectory_(fmt::format("{}{}/", directory, kQuarantineName)),
+        subdirectory_(fmt::format("{}{}/", directory, kQuarantineDirectoryName)),
         detects_writers_(detects_writers),
         report_(report) {}
 
@@ -141,7 +141,7 @@ class Quarantine {
 }  // namespace
 
 bool is_quarantine_name(std::string_view base_name) {
-  return base_name == kQuarantineName || !find_original_name(base_name).empty();
+  return !find_original_name(base_name).empty();
 }
 
 RemovalReport remove_files(SpoolFileSystem& file_system, const std::string& directory,

@@ -10,10 +10,13 @@ namespace haul::agent {
 
 // A file is renamed into a subdirectory of this name for the final check, so that no program can
 // open or replace it between that check and its removal. On a full disk, which has no block for a
-// directory, or if a file has this name, the file becomes ".haul-removing-NAME.CHECKSUM".
+// directory, or if a file has this name, the file becomes ".haul-removing-NAME.CHECKSUM". The
+// digits are arbitrary, so that no user's directory has the name.
+inline constexpr std::string_view kQuarantineDirectoryName = ".haul-removing.7c41e9b2";
+// Starts the names of quarantined files. Release 0.2 also gave it to the directory.
 inline constexpr std::string_view kQuarantineName = ".haul-removing";
 
-// True for kQuarantineName, and for the names that the agent derives from it for a removal or a
+// True for the names that the agent derives from kQuarantineName for a removal or a
 // backup. Any other name with that prefix belongs to a user's file.
 bool is_quarantine_name(std::string_view base_name);
 

@@ -202,8 +202,9 @@ void Transfer::handle_inspection(const Expected<>& result) {
   if (directory_sync_request_) return;
   // If this file were saved and deleted first, the earlier one would return as the latest version.
   if (!has_record() && context_.remover.is_unrestored(get_path())) {
-    return fail({ErrorCause::kUnavailable,
-                 fmt::format("an earlier file of that name cannot leave {}", kQuarantineName)});
+    return fail(
+        {ErrorCause::kUnavailable,
+         fmt::format("an earlier file of that name cannot leave {}", kQuarantineDirectoryName)});
   }
   const bool may_read = admit_file();
   if (outcome_) return;
@@ -381,7 +382,7 @@ void Transfer::start_removal() {
   if (!inspection.path) return forget_file();
   if (++removal_attempt_count_ > kMaxRemovalAttemptCount) {
     return retain_file(
-        {ErrorCause::kFailed, fmt::format("it cannot be checked in {}", kQuarantineName)});
+        {ErrorCause::kFailed, fmt::format("it cannot be checked in {}", kQuarantineDirectoryName)});
   }
   phase_ = Phase::kRemoving;
   removal_request_ = context_.remover.remove_file({*inspection.path, version, monitor_.get_file()},
