@@ -230,6 +230,16 @@ def test_survives_the_loss_of_a_link_that_cannot_join(testbed):
     assert agent.fetch_stored_hashes() == agent.hashes
 
 
+def test_single_run_names_the_link_that_its_files_wait_for(testbed):
+    agent = Agent(open_route(testbed), 'rule = [{pattern = "*.mp4", links = "unmetered_only"}]\n')
+    for name in ("clip.mp4", "engine"):
+        agent.add_file(name, 1000)
+    assert agent.start("--once", "--metered", "lo").wait() == 75
+    assert "no unmetered link reaches a server" in agent.process.read_stderr()
+    assert "unreachable" not in agent.process.read_stderr()
+    assert agent.list_files() == {"clip.mp4"}
+
+
 def test_reports_a_long_outage_and_resumes_when_it_ends(testbed):
     """Runs agents with --once and unmetered_only beside it, to wait for the deadline once."""
     outage = {"outages": [{"at_s": 0, "for_s": 64}]}

@@ -11,6 +11,8 @@ namespace {
 
 // Beyond the settle time: how long --once waits for files that are still being written.
 constexpr Duration kWriterWaitTime = 2s;
+// From the start: how long --once waits for an unmetered link to appear.
+constexpr Duration kLinkWaitTime = 5s;
 // Shorter than the interval of maintain_spool(), which cancels an unused preparation.
 constexpr Duration kMaxPreparationTime = 500ms;
 // An update visits every transfer, so many transfers are updated less often.
@@ -383,7 +385,15 @@ AgentStatus Pipeline::get_status() const {
 bool Pipeline::is_blocked(UploadClass upload_class) const {
   const PolicyClient* policy_client = policy_clients_.find_policy_client(upload_class);
   return policy_client != nullptr &&
-         (policy_client->get_outage_error() || policy_client->is_failing());
+         (policy_client->get_outage_error() || policy_client->is_failing() ||
+          (policy_client->lacks_unmetered_link() && context_.now >= start_time_ + kLinkWaitTime));
+}
+
+bool Pipeline::lacks_unmetered_link() const {
+  return std::ranges::any_of(policy_clients_.get_used_classes(), [this](UploadClass upload_class) {
+    const PolicyClient* policy_client = policy_clients_.find_policy_client(upload_class);
+    return policy_client != nullptr && policy_client->lacks_unmetered_link();
+  });
 }
 
 bool Pipeline::poll_drained(TimePoint now) {
@@ -415,9 +425,9 @@ Expected<> Pipeline::report_outcome() const {
   if (status.settling_file_count > 0) {
     spdlog::warn("skipped {} files that are still being written", status.settling_file_count);
   }
-  if (last_error_ &&
-      status.backlog_file_count + status.retained_file_count > status.settling_file_count) {
-    return make_unexpected(*last_error_);
+  if (status.backlog_file_count + status.retained_file_count > status.settling_file_count) {
+    if (last_error_) return make_unexpected(*last_error_);
+    if (lacks_unmetered_link()) return make_unexpected(make_unmetered_link_error());
   }
   if (const std::optional<Error> error = find_scan_error()) return make_unexpected(*error);
   if (!is_full_) return {};

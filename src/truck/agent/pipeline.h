@@ -84,6 +84,7 @@ class Pipeline final : public Task, private ScanObserver, private TransferObserv
   void forget_vanished_files(const ScanResult& scan);
   [[nodiscard]] std::size_t get_file_count() const;
   [[nodiscard]] std::optional<Error> find_scan_error() const;
+  [[nodiscard]] bool lacks_unmetered_link() const;
   // Its client cannot save files now.
   [[nodiscard]] bool is_blocked(UploadClass upload_class) const;
 
@@ -115,6 +116,7 @@ class Pipeline final : public Task, private ScanObserver, private TransferObserv
   bool has_new_error_ = false;
   TimePoint last_error_time_;
   TimePoint writer_deadline_ = kNever;
+  TimePoint start_time_ = context_.now;
 };
 
 }  // namespace haul::agent

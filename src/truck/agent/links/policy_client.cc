@@ -17,6 +17,11 @@ bool has_working_path(const upload::ClientStatus& status) {
          std::ranges::count(status.paths, mptcp::PathState::kActive, &mptcp::PathStatus::state) > 0;
 }
 
+Error make_unmetered_link_error() {
+  return {ErrorCause::kUnavailable,
+          "no unmetered link reaches a server, so the files with links=unmetered_only wait"};
+}
+
 PolicyClient::PolicyClient(upload::ClientDriver& driver, const upload::ClientConfig& config,
                            InstanceTable& instances, LinkPolicy link_policy,
                            upload::EventHandler event_observer, ErrorHandler error_handler)
@@ -101,15 +106,17 @@ void PolicyClient::handle_event(TimePoint now, const upload::UploadEvent& event)
 }
 
 void PolicyClient::report_outage(TimePoint now, const Error& error) {
+  if (link_policy_ == LinkPolicy::kUnmeteredOnly) {
+    // Normal for a truck that is away from the depot all day, whose other links may work.
+    const Error cause = make_unmetered_link_error();
+    if (!std::exchange(outage_error_, cause)) spdlog::warn("{}", cause.message);
+    return error_handler_(cause);
+  }
   const bool is_first = !std::exchange(outage_error_, error);
   const std::string message =
       fmt::format("uploads failed (links={}): {}", to_string(link_policy_), error.message);
   error_handler_({error.cause, message});
-  if (link_policy_ == LinkPolicy::kUnmeteredOnly) {
-    // Normal for a truck that is away from the depot all day.
-    if (is_first)
-      spdlog::warn("no unmetered link reaches a server; waiting for one: {}", error.message);
-  } else if (is_first || now >= next_outage_log_time_) {
+  if (is_first || now >= next_outage_log_time_) {
     next_outage_log_time_ = now + kOutageLogInterval;
     spdlog::error("{}; they continue when a link returns", message);
   }

@@ -40,6 +40,10 @@ class PolicyClient {
   [[nodiscard]] std::optional<Error> get_outage_error() const {
     return uploads_.empty() ? std::nullopt : outage_error_;
   }
+  // Its files need an unmetered link, and the truck has none with quota left.
+  [[nodiscard]] bool lacks_unmetered_link() const {
+    return link_policy_ == LinkPolicy::kUnmeteredOnly && interface_policy_.overrides.empty();
+  }
   // So many files in a row have failed that the cause is probably shared, such as a full server.
   [[nodiscard]] bool is_failing() const;
 
@@ -70,6 +74,7 @@ class PolicyClient {
   std::size_t failure_count_ = 0;  // Since the last commit.
 };
 
+[[nodiscard]] Error make_unmetered_link_error();
 [[nodiscard]] bool has_working_path(const upload::ClientStatus& status);
 
 }  // namespace haul::agent
