@@ -1,5 +1,6 @@
 # haul-truck has only the commands that run on a truck; haul has every command.
-set(truck_sources agent_command.cc command.cc enrol_command.cc main.cc send_command.cc)
+set(truck_sources agent_command.cc command.cc enrol_command.cc log_command.cc main.cc
+                  send_command.cc)
 add_library(haul_cli_truck OBJECT ${truck_sources})
 target_compile_definitions(haul_cli_truck PUBLIC HAUL_VERSION="${PROJECT_VERSION}")
 target_link_libraries(haul_cli_truck PUBLIC haul_os_config haul_truck_agent_io haul_truck_library

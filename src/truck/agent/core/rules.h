@@ -2,6 +2,7 @@
 #pragma once
 
 #include <cstdint>
+#include <map>
 #include <optional>
 #include <string>
 #include <string_view>
@@ -49,12 +50,19 @@ struct Rule {
   std::optional<Duration> segment_duration;  // Of the recording in each file.
 };
 
+// While `haul log` writes NAME, an empty file with this prefix and that base name lies beside it.
+inline constexpr std::string_view kPipedLogMarkerPrefix = ".haul-log-";
+
 struct RuleSet {
   std::vector<Rule> rules;
   Rule default_rule;
+  // By name. Learned from the spool, so it grows while the configuration is constant.
+  mutable std::map<std::string, Rule> piped_log_rules;
 
   // The first rule that matches, or the default.
   [[nodiscard]] const Rule& find_rule(const std::string& name) const;
+  // From now on `name` is followed, with the other settings of its rule, unless it needs a request.
+  void add_piped_log(const std::string& name) const;
 };
 
 }  // namespace haul::agent

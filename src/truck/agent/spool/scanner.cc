@@ -22,6 +22,14 @@ bool is_ignored(const IgnoreList& ignore_list, const std::string& path, bool is_
          (ignore_list.is_ignored(path, is_directory) && (is_directory || !has_backup_suffix(path)));
 }
 
+// Returns true if `path` is named like a marker. It precedes the observation of the log.
+bool handle_log_marker(const RuleSet& rules, const std::string& path) {
+  const std::size_t base_index = path.rfind('/') + 1;
+  if (!std::string_view(path).substr(base_index).starts_with(kPipedLogMarkerPrefix)) return false;
+  rules.add_piped_log(std::string(path).erase(base_index, kPipedLogMarkerPrefix.size()));
+  return true;
+}
+
 }  // namespace
 
 bool ScanResult::has_covered(const std::string& path) const {
@@ -41,6 +49,7 @@ bool is_excluded(const IgnoreList& ignore_list, const std::string& path, bool is
 }
 
 void Scanner::handle_change(const std::string& path, bool is_directory) {
+  handle_log_marker(context_.config.spool.rules, path);
   // A watched directory may have been renamed to an ignored name.
   if (is_excluded(context_.config.spool.ignore_list, path, is_directory)) return;
   const std::string directory = get_directory(path);
@@ -188,8 +197,9 @@ void Scanner::handle_listing(const std::string& directory, Expected<Listing> lis
   bool has_quarantine = false;
   for (auto& [base_name, is_directory] : listing->entries) {
     has_quarantine |= is_quarantine_entry(base_name, is_directory);
-    if (is_ignored(context_.config.spool.ignore_list, directory + base_name, is_directory))
-      continue;
+    const std::string path = directory + base_name;
+    handle_log_marker(context_.config.spool.rules, path);
+    if (is_ignored(context_.config.spool.ignore_list, path, is_directory)) continue;
     is_directory ? request_listing(directory + base_name + '/')
                  : names.push_back(std::move(base_name));
   }
@@ -235,6 +245,9 @@ void Scanner::observe_files(const std::string& directory, DirectoryWork& work) {
           const auto& outdated_files = directories_.at(directory).outdated_files;
           const auto outdated = outdated_files.find(paths[index]);
           if (stat && outdated != outdated_files.end() && is_unmodified(*stat, outdated->second))
+            continue;
+          if (stat && stat->size == 0 &&
+              handle_log_marker(context_.config.spool.rules, paths[index]))
             continue;
           if (stat) context_.volumes.handle_file(paths[index]);
           observer_.handle_observation(paths[index], stat ? std::optional(*stat) : std::nullopt);
