@@ -259,10 +259,14 @@ def test_rows_stay_in_position_while_their_files_are_requested_and_saved(testbed
         "document.querySelector('#spool tr:nth-child(2) button').scrollIntoView({block: 'center'})")
     boxes = browser.evaluate_script("[...document.querySelectorAll('#spool td button')]"
                                     ".map((button) => button.getBoundingClientRect())")
+    row_positions = ("[...document.querySelectorAll('#spool tbody tr')]"
+                     ".map((row) => [row.firstChild.innerText, row.getBoundingClientRect().top])")
+    expected_positions = browser.evaluate_script(row_positions)
     for count, box in enumerate(boxes[1:4], 1):
         click_position(browser, box["x"] + box["width"] / 2, box["y"] + box["height"] / 2)
         wait_until(lambda: browser.list_texts("#requests .badge") == ["done"] * count, "the file")
-        # The page then wants a new listing, which lacks the saved file.
+        assert browser.evaluate_script(row_positions) == expected_positions
+        # The page's listing then expires, and the next one lacks the saved file.
         server.run_admin("list", "--truck", "truck-1", "--on-truck", "--refresh")
         browser.evaluate_script("void (performance.now = ((now) => () => now() + 1e5)"
                                 "(performance.now.bind(performance)))")
