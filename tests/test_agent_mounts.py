@@ -154,6 +154,23 @@ def test_late_state_is_loaded_instead_of_overwritten(testbed):
         assert agent.process.stop() == 0
 
 
+def test_late_state_below_an_unwritable_mount_point_is_loaded(testbed):
+    agent = Agent(open_route(testbed, "udp"))
+    mount_point = mount_file_system(testbed, agent.state_directory, "-t", "tmpfs", "-o", "ro",
+                                    "tmpfs")
+    agent.state_directory = mount_point / "state"
+    card = Card(testbed, mount_point)
+    card.mount()
+    agent.start()
+    agent.run_control("pause")
+    assert agent.process.stop() == 0
+    card.unmount()
+    agent.start()
+    agent.wait_for_log("uploading without state")
+    card.mount()
+    agent.wait_for_log("uploads are paused")
+
+
 def test_state_outlasts_its_unmount_and_its_deletion(testbed):
     agent = Agent(open_route(testbed, "udp"))
     card = Card(testbed, agent.state_directory)

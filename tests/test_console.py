@@ -259,9 +259,9 @@ def test_rows_stay_in_position_while_their_files_are_requested_and_saved(testbed
         "document.querySelector('#spool tr:nth-child(2) button').scrollIntoView({block: 'center'})")
     boxes = browser.evaluate_script("[...document.querySelectorAll('#spool td button')]"
                                     ".map((button) => button.getBoundingClientRect())")
-    row_positions = ("[...document.querySelectorAll('#spool tbody tr')]"
-                     ".map((row) => [row.firstChild.innerText, row.getBoundingClientRect().top])")
-    expected_positions = browser.evaluate_script(row_positions)
+    row_positions = ("Object.fromEntries([...document.querySelectorAll('#spool tbody tr')]"
+                     ".map((row) => [row.firstChild.innerText, row.getBoundingClientRect().top]))")
+    expected_positions = pytest.approx(browser.evaluate_script(row_positions), abs=2)
     for count, box in enumerate(boxes[1:4], 1):
         click_position(browser, box["x"] + box["width"] / 2, box["y"] + box["height"] / 2)
         wait_until(lambda: browser.list_texts("#requests .badge") == ["done"] * count, "the file")

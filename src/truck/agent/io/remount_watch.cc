@@ -7,6 +7,7 @@
 #include <csignal>
 
 #include "truck/agent/io/descriptor_path.h"
+#include "truck/agent/io/state_directory.h"
 
 namespace haul::agent {
 namespace {
@@ -20,8 +21,8 @@ FileDescriptor open_path(const std::filesystem::path& path) {
   return FileDescriptor(::open(path.c_str(), O_PATH | O_DIRECTORY | O_CLOEXEC));
 }
 
-bool has_entry(const FileDescriptor& directory, const char* name) {
-  return ::faccessat(directory.get(), name, F_OK, 0) == 0;
+bool has_marker(const FileDescriptor& directory) {
+  return ::faccessat(directory.get(), kMountPointMarker, F_OK, 0) == 0;
 }
 
 std::filesystem::path read_path(const FileDescriptor& directory) {
@@ -55,12 +56,12 @@ class RemountWatch::Directories {
     FileDescriptor current = open_path(state_path_);
     if (!state_.is_valid() || read_path(state_).native().ends_with(" (deleted)")) {
       state_ = std::move(current);
-      return false;
+      return has_journal(state_);
     }
-    if (!are_different(state_, current) || has_entry(current, kMountPointMarker)) return false;
+    if (!are_different(state_, current) || has_marker(current)) return false;
     const bool is_covered = read_path(state_) == read_path(current);
     if (is_covered) ::mknodat(state_.get(), kMountPointMarker, S_IFREG | 0640, 0);
-    return is_covered || has_entry(current, "journal.0") || has_entry(current, "journal.1");
+    return is_covered || has_journal(current);
   }
 
   std::filesystem::path spool_path_;
@@ -84,7 +85,7 @@ RemountWatch::RemountWatch(runtime::EventLoop& loop, Executor& executor,
       })) {}
 
 bool wait_for_state_mount(const std::filesystem::path& state_directory) {
-  const auto is_mounted = [&] { return !has_entry(open_path(state_directory), kMountPointMarker); };
+  const auto is_mounted = [&] { return !has_marker(open_path(state_directory)); };
   if (is_mounted()) return true;
   spdlog::info("waiting up to {} s for the file system of state_dir={:?}", kStateMountTimeout / 1s,
                state_directory.native());

@@ -4,6 +4,7 @@
 #include <sys/stat.h>
 
 #include <mutex>
+#include <utility>
 
 #include "base/file.h"
 #include "truck/agent/io/descriptor_path.h"
@@ -23,13 +24,15 @@ class PinnedDirectory {
   // For messages.
   [[nodiscard]] const std::filesystem::path& get_path() const { return path_; }
 
-  // For system calls. It follows the path again after the directory was deleted.
+  // For system calls. While the directory is missing or deleted, it takes any without a journal.
   std::filesystem::path resolve_path() {
     const std::scoped_lock lock(mutex_);
+    const bool is_first_call = !std::exchange(was_resolved_, true);
     if (struct stat status{}; !descriptor_.is_valid() ||
                               (::fstat(descriptor_.get(), &status) == 0 && status.st_nlink == 0)) {
       FileDescriptor current(::open(path_.c_str(), O_PATH | O_DIRECTORY | O_CLOEXEC));
       if (!current.is_valid()) return path_;
+      if (!is_first_call && has_journal(current)) return get_descriptor_path(descriptor_.get());
       // Earlier results stay valid.
       descriptor_.is_valid() ? void(::dup3(current.get(), descriptor_.get(), O_CLOEXEC))
                              : void(descriptor_ = std::move(current));
@@ -41,6 +44,7 @@ class PinnedDirectory {
   std::filesystem::path path_;
   std::mutex mutex_;
   FileDescriptor descriptor_;
+  bool was_resolved_ = false;
 };
 
 // A descriptor that stays open for writing would keep the file system from being remounted
@@ -182,6 +186,11 @@ class StateDisk final : public Disk {
 };
 
 }  // namespace
+
+bool has_journal(const FileDescriptor& directory) {
+  return ::faccessat(directory.get(), "journal.0", F_OK, 0) == 0 ||
+         ::faccessat(directory.get(), "journal.1", F_OK, 0) == 0;
+}
 
 std::unique_ptr<Disk> make_state_disk(std::filesystem::path directory, Executor& executor) {
   return std::make_unique<StateDisk>(std::move(directory), executor);
