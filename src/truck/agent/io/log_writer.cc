@@ -96,7 +96,7 @@ class LogWriter {
       if (!is_at_path(file_, path_) || (is_full() && is_at_boundary())) HAUL_TRY(start_file());
       const ssize_t size = ::write(file_.get(), data.data(), select_write_size(data));
       if (size < 0) {
-        const Expected<> result = make_file_error("write", path_);
+        Expected<> result = make_file_error("write", path_);
         // The agent frees the space of a log only once it is closed.
         if (result.error().cause == ErrorCause::kNoSpace && size_ > 0) std::ignore = close_file();
         return result;
