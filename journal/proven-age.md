@@ -53,3 +53,7 @@ the versions that only their date selects, and `--trust-dates` is the operator's
 
 In `haul stress cluster`, 40% of the seeds step and slew clocks and reboot with them, and two thirds erase by age. `AgeChecker` takes the true time
 at which each byte and Seal reached a server. Both use random streams of their own, so that a seed keeps its shape and its other faults.
+Of 20 seeds, 3 detect the planted bug `erasure_trusts_dates` and 5 detect `save_keeps_earlier_age`.
+
+The first 760 seeds had two failures, and no early erasure. In one, a removal answered "not found" after it had deleted a version that a truck then
+opened again; it now answers "unavailable". The other was [an older bug](bugs/repair_copies_uncommitted_fork.md).
