@@ -21,7 +21,6 @@ INTERMITTENT_NAMES = ("agent/reload_fails_request_for_intact_log",
                       "agent/restart_publishes_backup_despite_copy",
                       "clients/linux_receiver_reads_wrong_bytes_after_merge",
                       "core/damaged_uncommitted_tail_blocks_partial_get",
-                      "core/fence_lets_removed_stream_return",
                       "overload/slow_trucks_collapse_throughput")
 
 

@@ -1,4 +1,4 @@
-# A fenced stream can bring removed bytes back (open)
+# A fenced stream can bring removed bytes back
 
 **Found by** an independent test of [the fix for fences](failed_erasure_ends_stream_upload.md). It is what remains of
 [the return of a removed stream](removed_stream_returns_from_stale_replica.md).
@@ -10,6 +10,6 @@ takes that replica's bytes, and repair spreads them.
 
 **Failed attempt.** Ending the stream at a fence prevents this, but [loses its remaining input](failed_erasure_ends_stream_upload.md) whenever an erasure fails.
 
-**Not tried.** Reading the version from a quorum before each later attempt, and sending its tombstone with the Open.
+**Fix.** A later attempt [adopts a copy](../removal.md) only with the replies of two current replicas.
 
-**Test.** `tests/known_issues/core/fence_lets_removed_stream_return.py`, which depends on a race.
+**Test.** `ErasureTest.ReplicaThatMissedARemovalKeepsNoBytesForALaterAttempt` and `models/resume.m`.

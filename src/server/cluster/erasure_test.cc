@@ -1,5 +1,4 @@
 // What `haul erase` needs: ages, conditional removals, and a list of all that may hold bytes.
-#include <gtest/gtest-spi.h>
 #include <gtest/gtest.h>
 
 #include "server/cluster/testing/test_cluster.h"
@@ -200,31 +199,82 @@ TEST_F(ErasureTest, RemovalOfAnOldPrefixDeletesNothingThatCommitsMeanwhile) {
   EXPECT_GT(commit_count, 0);
 }
 
-TEST_F(ErasureTest, RemovalFailsIfAnAttemptAfterTheFenceHasKeptTheBytes) {
+TEST_F(ErasureTest, RemovalBesideALaterAttemptErasesTheBytesOrFails) {
   int survivor_count = 0;
-  int unreported_count = 0;
+  int success_count = 0;
+  int failure_count = 0;
   for (int step = 0; step < 100; ++step) {
     const TestFile file = make_test_file("file", 100'000, 1, fmt::format("truck-{}", step));
     cluster_.upload_prefix(1, file, kPrefixSize);
     cluster_.run_for(3s);
     const catalog::CatalogEntry entry = cluster_.list_uploads(0, {file.key.truck}).value().at(0);
-    std::optional<bool> is_removed;
+    std::optional<Expected<catalog::RemoveResult>> result;
     cluster_.get_node(0).get_catalog().remove_versions(
-        make_query(entry), [&](const auto& result) { is_removed = result.has_value(); });
+        make_query(entry), [&](const auto& answer) { result = answer; });
     cluster_.run_for(100us * step);
     cluster_.upload_prefix(1, file, 0);
     cluster_.run_for(3s);
-    if (cluster_.read_file(2, file).value_or(Buffer{}).empty()) {
-      unreported_count += is_removed.value() ? 0 : 1;
-      continue;
+    const bool has_survived = !cluster_.read_file(2, file).value_or(Buffer{}).empty();
+    survivor_count += has_survived ? 1 : 0;
+    if (result.value()) {
+      ++success_count;
+      EXPECT_FALSE(has_survived) << step;
+    } else if (result->error().cause == ErrorCause::kNotFound) {
+      EXPECT_TRUE(has_survived) << step;  // `erase` omits the version.
+    } else {
+      ++failure_count;
+      EXPECT_TRUE(has_error(*result, ErrorCause::kUnavailable)) << step;
     }
-    ++survivor_count;
-    EXPECT_FALSE(is_removed.value()) << step;
   }
   EXPECT_GT(survivor_count, 0);
-  EXPECT_LT(survivor_count, 100);
-  // An expected failure: journal/bugs/erase_omits_erased_stream.md.
-  EXPECT_NONFATAL_FAILURE(EXPECT_EQ(unreported_count, 0), "unreported_count");
+  EXPECT_GT(success_count, 0);
+  EXPECT_GT(failure_count, 0);
+}
+
+TEST_F(ErasureTest, ReplicaThatMissedARemovalKeepsNoBytesForALaterAttempt) {
+  cluster_.upload_prefix(0, file_, kPrefixSize);
+  cluster_.run_for(3s);
+  cluster_.isolate_servers({2});
+  ASSERT_TRUE(cluster_.remove_file(0, file_));
+  // The new attempt reaches server 2 before the tombstone does.
+  const upload::Ordinal ordinal = cluster_.take_ordinal();
+  ASSERT_TRUE(cluster_.merge_state(2, file_.key, {.latest_attempt = {ordinal}}));
+  cluster_.set_filter([](std::size_t, std::size_t to, const PeerMessage& message) {
+    return to != 2 || !std::holds_alternative<ChangesReply>(message.body);
+  });
+  cluster_.run_for(1s);
+  EXPECT_EQ(cluster_.upload_prefix(2, file_, 0, ordinal).opened.value().committed_offset, 0U);
+  cluster_.set_filter(nullptr);
+  cluster_.run_for(10s);
+  for (const std::size_t index : {0U, 1U, 2U}) {
+    EXPECT_TRUE(cluster_.find_record(index, file_).copy.is_absent()) << index;
+    EXPECT_TRUE(has_error(cluster_.read_file(index, file_), ErrorCause::kNotFound)) << index;
+  }
+}
+
+TEST_F(ErasureTest, StreamResumesOnlyWithTwoCurrentReplicas) {
+  cluster_.upload_prefix(0, file_, kPrefixSize);
+  for (const std::size_t index : {1U, 2U}) cluster_.cut_power(index);
+  cluster_.start_server(1);
+  const ingest::WriterId writer = cluster_.send_request(
+      0, ingest::OpenRequest{.key = file_.key, .ordinal = cluster_.take_ordinal()});
+  cluster_.run_for(2s);
+  const WriterLog& log = cluster_.get_log(writer);
+  EXPECT_FALSE(log.opened);
+  cluster_.start_server(2);
+  ASSERT_TRUE(cluster_.run_until([&] { return log.opened.has_value(); }));
+  EXPECT_EQ(log.opened.value().committed_offset, kPrefixSize);
+}
+
+TEST_F(ErasureTest, LateTombstoneFreesNoBytesThatALaterAttemptHasAdopted) {
+  const upload::Ordinal ordinal = cluster_.take_ordinal();
+  cluster_.upload_prefix(0, file_, kPrefixSize, ordinal);
+  ASSERT_EQ(cluster_.upload_prefix(0, file_, 0).opened.value().committed_offset, kPrefixSize);
+  const UploadState tombstone = UploadState{.latest_attempt = {ordinal}}.make_tombstone(false);
+  cluster_.run_for(1s);
+  for (const std::size_t index : {0U, 1U, 2U})
+    ASSERT_TRUE(cluster_.merge_state(index, file_.key, tombstone));
+  EXPECT_TRUE(is_prefix(cluster_.read_file(2, file_), file_, kPrefixSize));
 }
 
 TEST_F(ErasureTest, FailedRemovalKeepsTheBytesForANewAttempt) {

@@ -16,6 +16,7 @@ struct Append {
   SharedBytes data;
   std::unique_ptr<Sha256State> base_state;
   std::optional<PrefixDigest> end_digest;  // Set for CopyWriter::append_range().
+  Attempt attempt;                         // The writer's, or the owner of a range.
 };
 
 // What a CopyWriter refers to. It lasts until its last chunk is released.
@@ -25,6 +26,7 @@ struct Writer {
   WriterEventSink sink;
   ActiveUpload* upload = nullptr;  // Null in kEnded.
   UploadState state;               // Until it is open.
+  Attempt attempt = state.latest_attempt;
   WriterPurpose purpose = WriterPurpose::kUpload;
   Phase phase = Phase::kOpening;
   // The calls made in kOpening, which take effect when it ends.
@@ -41,6 +43,8 @@ struct PendingChunk {
   SharedBytes data;
   std::unique_ptr<Sha256State> base_state;  // If set, the prefix that `data` must extend.
   PrefixDigest end_digest = 0;              // If known, the prefix that it must produce.
+  Attempt attempt;                          // As in Append.
+  bool is_range = false;                    // From CopyWriter::append_range().
   const Writer* source = writer.get();      // Only for comparison.
 };
 

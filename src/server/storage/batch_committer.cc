@@ -34,6 +34,8 @@ BatchPiece BatchCommitter::take_piece(BatchMember& member) {
   ActiveUpload& upload = *member.upload;
   BatchPiece piece{.hash_state = upload.get_copy().get_hash_state().value_or(Sha256State())};
   auto chunk = upload.pending_chunks.begin();
+  if (chunk != upload.pending_chunks.end() && (chunk->is_range || piece.hash_state.byte_count == 0))
+    member.owner = chunk->attempt;
   for (; chunk != upload.pending_chunks.end() && piece.size < kMaxPieceSize; ++chunk) {
     auto& byte_counts = member.writer_byte_counts;
     if (byte_counts.empty() || byte_counts.back().first != chunk->writer) {
@@ -98,14 +100,15 @@ void BatchCommitter::handle_batch_written(const std::vector<BatchMember>& member
     if (!result.status) {
       fail_upload(*member.upload, result.status.error());
     } else {
-      if (piece.size > 0) record_piece(*member.upload, piece);
+      if (piece.size > 0) record_piece(member, piece);
       if (piece.has_diverged) reject_divergent_writer(member, piece.size);
     }
     uploads_.resume_upload(*member.upload);
   }
 }
 
-void BatchCommitter::record_piece(ActiveUpload& upload, const BatchPiece& piece) {
+void BatchCommitter::record_piece(const BatchMember& member, const BatchPiece& piece) {
+  ActiveUpload& upload = *member.upload;
   StoredRecord stored = upload.stored;
   UploadRecord& record = stored.record;
   const std::uint64_t offset = record.copy.get_stored_size();
@@ -123,7 +126,9 @@ void BatchCommitter::record_piece(ActiveUpload& upload, const BatchPiece& piece)
   record.state.record_append(
       offset + piece.size,
       std::clamp(unix_seconds_, min_append_unix_seconds_, max_append_unix_seconds_));
-  record.state.add_synced_size(offset + piece.size);
+  record.state.add_synced_size(
+      offset + piece.size,
+      offset > 0 ? std::max(member.owner, record.state.find_owner(offset)) : member.owner);
   record.update_unix_seconds = unix_seconds_;
   stored.is_processed = false;
   uploads_.write_record(upload, std::move(stored));

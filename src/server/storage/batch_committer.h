@@ -25,12 +25,13 @@ class BatchCommitter {
     ActiveUpload* upload = nullptr;
     // In the order of the bytes.
     absl::InlinedVector<std::pair<std::shared_ptr<Writer>, std::uint64_t>, 1> writer_byte_counts;
+    Attempt owner;  // Of the copy with these bytes, unless it already has a higher one.
   };
 
   static BatchPiece take_piece(BatchMember& member);
   void write_batch(const std::vector<ActiveUpload*>& batch);
   void handle_batch_written(const std::vector<BatchMember>& members, const BatchResult& result);
-  void record_piece(ActiveUpload& upload, const BatchPiece& piece);
+  void record_piece(const BatchMember& member, const BatchPiece& piece);
   void reject_divergent_writer(const BatchMember& member, std::uint64_t accepted_size);
   void fail_upload(ActiveUpload& upload, const Error& cause);
 

@@ -17,10 +17,10 @@ struct WriterOpened {
 //
 //   kCancelled                   The copy was dropped or found damaged, or an append lacked its
 //                                base state: open again at once.
-//   kRemoved                     A tombstone covers every attempt, the writer's included.
-//   kContentMismatch             The bytes are not those of the copy, or the copy is mismatched.
-//   kLimitExceeded               The name or the size is above its limit.
-//   kNoSpace, kQuotaExceeded, kOverloaded, kIo, kDamaged (the index)
+//   kRemoved                     A tombstone covers the attempt of this writer, another or the
+//   copy. kContentMismatch             The bytes are not those of the copy, or the copy is
+//   mismatched. kLimitExceeded               The name or the size is above its limit. kNoSpace,
+//   kQuotaExceeded, kOverloaded, kIo, kDamaged (the index)
 struct WriterFailed {
   Error error;
 };
@@ -53,8 +53,8 @@ class CopyWriter {
   virtual void append_data(std::uint64_t offset, SharedBytes data,
                            const std::optional<Sha256State>& base_state) = 0;
   // The same for bytes of another copy, which are stored only if the prefix then has
-  // `range.end_digest`, or that is unknown.
-  virtual void append_range(std::uint64_t offset, CopyRange range) = 0;
+  // `range.end_digest`, or that is unknown. `owner` owns that prefix.
+  virtual void append_range(std::uint64_t offset, CopyRange range, const Attempt& owner) = 0;
   // Commits the bytes appended so far without waiting for a batch to fill.
   virtual void flush_data() = 0;
 };
@@ -79,6 +79,10 @@ class CopyStore {
                                           WriterEventSink sink) {
     return open_writer(std::move(key), std::move(state), std::move(sink), WriterPurpose::kUpload);
   }
+  // As RecordStore::merge_state(). `attempt` then owns the bytes that remain. The only other way to
+  // own a copy is to write its first bytes.
+  virtual void adopt_copy(upload::VersionKey key, UploadState state, const Attempt& attempt,
+                          Callback<UploadRecord> callback) = 0;
   // As check_copy() and RecordStore::merge_state(), but merges only if the copy matches state.seal
   // and no other Seal is stored. Otherwise the bytes stay, and it fails with kCancelled if the copy
   // is short or damaged, and else with kContentMismatch.

@@ -14,6 +14,12 @@ struct UploadRecord {
   // The store's uptime at which the state's AgeMarker had age 0. Negative for an earlier time.
   std::int64_t age_anchor_ns = 0;
 
+  // The attempt that owns the stored bytes. Without any, it is the latest one.
+  [[nodiscard]] Attempt find_copy_owner() const {
+    const std::uint64_t size = copy.get_stored_size();
+    return size > 0 ? state.find_owner(size) : state.latest_attempt;
+  }
+
   bool operator==(const UploadRecord&) const = default;
 };
 

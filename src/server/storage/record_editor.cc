@@ -31,7 +31,8 @@ bool is_unchanged(const ActiveUpload& upload, const UploadRecord& record) {
 // True if `merged` removes this disk's copy, or prepares that.
 bool removes_copy(const UploadRecord& record, const UploadState& merged) {
   return !record.copy.is_absent() && (merged.removed_attempt != record.state.removed_attempt ||
-                                      merged.fenced_attempt != record.state.fenced_attempt);
+                                      merged.fenced_attempt != record.state.fenced_attempt ||
+                                      merged.removal_intent != record.state.removal_intent);
 }
 
 // True if the eviction of this disk's copy may depend on `merged`.
@@ -118,16 +119,24 @@ void RecordEditor::apply_merge(ActiveUpload& upload, const UploadState& state) {
   if (merged == old_state) return;
   StoredRecord stored = upload.stored;
   Copy& copy = stored.record.copy;
-  if (merged.latest_attempt != old_state.latest_attempt)
-    merged.add_synced_size(copy.get_stored_size());
+  const bool has_new_tombstone = merged.removed_attempt != old_state.removed_attempt;
   const bool is_seal_replaced = old_state.seal && old_state.seal != merged.seal;
   if (is_seal_replaced && old_state.seal) copy.revoke_seal(*old_state.seal);
   stored.record.state = std::move(merged);
   stored.is_processed = false;
-  if (stored.record.state.is_removed())
+  const UploadState& new_state = stored.record.state;
+  if (new_state.is_removed() ||
+      (has_new_tombstone && new_state.is_covered(stored.record.find_copy_owner())))
     return free_copy(upload, std::move(stored), DropReason::kRemoved);
+  const bool has_covered_bytes =
+      has_new_tombstone && std::ranges::any_of(upload.pending_chunks, [&](const auto& chunk) {
+        return new_state.is_covered(chunk.attempt);
+      });
   uploads_.write_record(upload, std::move(stored));
-  if (is_seal_replaced) {
+  if (has_covered_bytes) {
+    writers_.fail_writers(
+        upload, {ErrorCause::kRemoved, describe_upload(upload.get_key()) + " was removed"});
+  } else if (is_seal_replaced) {
     writers_.fail_writers(
         upload, {ErrorCause::kCancelled, describe_upload(upload.get_key()) + " has a new Seal"});
   }
@@ -142,7 +151,8 @@ bool RecordEditor::claim_reserve(const UploadRecord& record, const UploadState& 
   const UploadState merged = merge_states(record.state, state);
   if (merged == record.state || removes_copy(record, merged)) return true;
   const bool is_before_eviction = precedes_eviction(record, merged);
-  const bool is_fence = merged.fenced_attempt != record.state.fenced_attempt;
+  const bool is_fence = merged.fenced_attempt != record.state.fenced_attempt ||
+                        merged.removal_intent != record.state.removal_intent;
   const std::uint64_t byte_count = estimate_journal_bytes(record.key, merged);
   // A journal record that exceeds the reserve would block all later ones.
   if (const std::optional<double> unused_fraction =
@@ -162,18 +172,22 @@ bool RecordEditor::claim_reserve(const UploadRecord& record, const UploadState& 
   return true;
 }
 
+Expected<> RecordEditor::try_merge(ActiveUpload& upload, const UploadState& state, bool is_missed) {
+  if (!claim_reserve(upload.stored.record, state, is_missed)) {
+    return make_error(
+        ErrorCause::kNoSpace,
+        "the server's disk is full: it records only removals and evictions (no space left)");
+  }
+  apply_merge(upload, state);
+  return {};
+}
+
 void RecordEditor::merge_state(upload::VersionKey key, UploadState state, bool is_missed,
                                Callback<UploadRecord> callback) {
   const std::optional<upload::Seal> seal = state.seal;
   auto edit = [this, is_missed, state = std::move(state)](ActiveUpload& upload) -> Expected<> {
     if (state.seal) upload.queued_seal_size = UINT64_MAX;
-    if (!claim_reserve(upload.stored.record, state, is_missed)) {
-      return make_error(
-          ErrorCause::kNoSpace,
-          "the server's disk is full: it records only removals and evictions (no space left)");
-    }
-    apply_merge(upload, state);
-    return {};
+    return try_merge(upload, state, is_missed);
   };
   ActiveUpload& upload = enqueue_edit(std::move(key), true, std::move(edit), std::move(callback));
   if (seal) upload.queued_seal_size = seal->size;
@@ -239,6 +253,17 @@ void RecordEditor::begin_eviction(const upload::VersionKey& key) {
 
 void RecordEditor::cancel_eviction(const upload::VersionKey& key) {
   if (!evictable_keys_.empty()) evictable_keys_.erase(key);
+}
+
+void RecordEditor::adopt_copy(upload::VersionKey key, UploadState state, const Attempt& attempt,
+                              Callback<UploadRecord> callback) {
+  auto edit = [this, attempt, state = std::move(state)](ActiveUpload& upload) -> Expected<> {
+    HAUL_TRY(try_merge(upload, state, /*is_missed=*/false));
+    UploadState adoption;
+    adoption.add_synced_size(upload.get_copy().get_stored_size(), attempt);
+    return try_merge(upload, adoption, /*is_missed=*/false);
+  };
+  enqueue_edit(std::move(key), true, std::move(edit), std::move(callback));
 }
 
 void RecordEditor::seal_copy(upload::VersionKey key, UploadState state,

@@ -24,6 +24,8 @@ class RecordEditor {
 
   void begin_eviction(const upload::VersionKey& key);
   void cancel_eviction(const upload::VersionKey& key);
+  void adopt_copy(upload::VersionKey key, UploadState state, const Attempt& attempt,
+                  Callback<UploadRecord> callback);
   void seal_copy(upload::VersionKey key, UploadState state, Callback<UploadRecord> callback);
   void check_copy(upload::VersionKey key, Callback<UploadRecord> callback);
   void drop_copy(UploadRecord record, DropReason reason, Callback<UploadRecord> callback);
@@ -42,6 +44,7 @@ class RecordEditor {
                             Callback<UploadRecord> callback);
   // Returns false if a full disk must refuse the merge.
   bool claim_reserve(const UploadRecord& record, const UploadState& state, bool is_missed);
+  Expected<> try_merge(ActiveUpload& upload, const UploadState& state, bool is_missed);
   void apply_merge(ActiveUpload& upload, const UploadState& state);
   // Writes `stored` without its copy, and fails the writers.
   void free_copy(ActiveUpload& upload, StoredRecord stored, DropReason reason);

@@ -13,7 +13,7 @@ namespace haul::storage {
 enum class RecordSet : std::uint8_t {
   kAll,
   // These two hold the records whose state or copy has changed since mark_processed().
-  kUnprocessed,  // Sealed, or with a tombstone.
+  kUnprocessed,  // Sealed, or with a tombstone or a pending intent.
   kPartial,      // The others, if they have stored bytes.
   kDamaged,
 };
@@ -47,7 +47,7 @@ class RecordStore {
   virtual void scan_records(ScanQuery query, Callback<ScanPage> callback) = 0;
 
   // Commits the bytes already appended and, with the same sync, applies merge_states(). A Seal is
-  // compared with the copy. If the merge removes the version, the copy is freed and its writers
+  // compared with the copy. If a tombstone covers the copy's owner, it is freed and its writers
   // fail with ErrorCause::kRemoved. Writes nothing if nothing changes.
   virtual void merge_state(upload::VersionKey key, UploadState state,
                            Callback<UploadRecord> callback) = 0;

@@ -39,7 +39,8 @@ void append_number(std::string& key, std::uint64_t number) {
 }  // namespace
 
 bool StoredRecord::is_member(RecordSet set) const {
-  const bool has_ended = record.state.seal || record.state.removed_attempt.is_set();
+  const bool has_ended = record.state.seal || record.state.removed_attempt.is_set() ||
+                         record.state.has_pending_intent();
   switch (set) {
     case RecordSet::kAll:
       return !record.copy.is_absent() || record.state != UploadState();

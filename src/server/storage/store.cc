@@ -122,6 +122,10 @@ class DiskStore final : public Store {
     editor_.cancel_eviction(key);
     return writers_.open_writer(std::move(key), std::move(state), std::move(sink), purpose);
   }
+  void adopt_copy(upload::VersionKey key, UploadState state, const Attempt& attempt,
+                  Callback<UploadRecord> callback) override {
+    editor_.adopt_copy(std::move(key), std::move(state), attempt, std::move(callback));
+  }
   void seal_copy(upload::VersionKey key, UploadState state,
                  Callback<UploadRecord> callback) override {
     editor_.seal_copy(std::move(key), std::move(state), std::move(callback));

@@ -220,13 +220,23 @@ TEST_F(StoreTest, RemovalFailsTheWriterAndFreesTheSpace) {
   EXPECT_TRUE(upload_file(file).is_completed);
 }
 
-TEST_F(StoreTest, KeepsTheBytesForAWriterThatTheTombstoneDoesNotCover) {
-  TestFile file = make_test_file("file", 5000);
-  upload_prefix(file, 3000);
-  file.attempt.ordinal = {2};
-  open_writer(file);
-  EXPECT_EQ(remove_file(file)->state.get_known_size(), 3000U);
-  EXPECT_TRUE(is_prefix(read_file(file), file, 3000));
+TEST_F(StoreTest, KeepsTheBytesOnlyForAnAttemptThatAdoptedThemBeforeTheTombstone) {
+  for (const bool is_adopted : {false, true}) {
+    TestFile file = make_test_file(is_adopted ? "adopted" : "opened", 5000);
+    upload_prefix(file, 3000);
+    const UploadState tombstone = find_record(file.key).state.make_tombstone(false);
+    file.attempt.ordinal = {2};
+    open_writer(file);
+    ASSERT_TRUE(merge_state(file.key, {.latest_attempt = file.attempt}));
+    ASSERT_TRUE(wait_for_result<UploadRecord>([&](auto callback) {
+      get_store().adopt_copy(file.key, is_adopted ? UploadState{} : tombstone, file.attempt,
+                             callback);
+    }));
+    const UploadRecord record = merge_state(file.key, tombstone).value();
+    EXPECT_EQ(record.state.get_known_size(), is_adopted ? 3000U : 0U);
+    EXPECT_EQ(record.copy.is_absent(), !is_adopted);
+    EXPECT_TRUE(!is_adopted || is_prefix(read_file(file), file, 3000));
+  }
 }
 
 }  // namespace

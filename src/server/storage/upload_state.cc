@@ -142,6 +142,17 @@ std::uint64_t UploadState::get_known_size() const {
   return seal ? std::min(size, seal->size) : size;
 }
 
+Attempt UploadState::find_owner(std::uint64_t size) const {
+  Attempt owner = is_complete() ? completions.back().attempt : Attempt{};
+  for (const SyncedPrefix& prefix : synced_prefixes) {
+    if (prefix.size >= size) owner = std::max(owner, prefix.attempt);
+  }
+  for (const ExportRecord& object : exports) {
+    if (object.size >= size) owner = std::max(owner, object.attempt);
+  }
+  return owner;
+}
+
 upload::Ordinal UploadState::get_highest_ordinal() const {
   upload::Ordinal highest = std::max(reserved_ordinal, latest_attempt.ordinal);
   for (const Completion& completion : completions) {
@@ -151,8 +162,9 @@ upload::Ordinal UploadState::get_highest_ordinal() const {
 }
 
 const ExportRecord* UploadState::find_object() const {
-  const auto get_rank = [](const ExportRecord& object) {
-    return std::tuple(!object.is_partial, object.size, object.is_copy);
+  const auto get_rank = [this](const ExportRecord& object) {
+    return std::tuple(!object.is_partial, object.size, object.is_copy,
+                      !is_endangered(object, latest_attempt));
   };
   const ExportRecord* best = nullptr;
   for (const ExportRecord& object : exports) {
@@ -162,8 +174,9 @@ const ExportRecord* UploadState::find_object() const {
   return best;
 }
 
-void UploadState::add_synced_size(std::uint64_t size) {
-  synced_prefixes.push_back({latest_attempt, size});
+void UploadState::add_synced_size(std::uint64_t size, const Attempt& owner) {
+  latest_attempt = std::max(latest_attempt, owner);
+  synced_prefixes.push_back({owner, size});
   normalize_prefixes(synced_prefixes, removed_attempt);
 }
 
@@ -198,7 +211,8 @@ UploadState merge_states(const UploadState& left, const UploadState& right) {
       .manifest = std::max(left.manifest, right.manifest),
       .fenced_attempt = std::max(left.fenced_attempt, right.fenced_attempt),
       .last_append = std::max(left.last_append, right.last_append),
-      .former_holders = concatenate_lists(left.former_holders, right.former_holders)};
+      .former_holders = concatenate_lists(left.former_holders, right.former_holders),
+      .removal_intent = std::max(left.removal_intent, right.removal_intent)};
   for (const UploadState* state : {&left, &right}) {
     if (const std::int64_t start_ns = state->recording_start_ns;
         start_ns != 0 && (merged.recording_start_ns == 0 || start_ns < merged.recording_start_ns))

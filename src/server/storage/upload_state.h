@@ -41,7 +41,7 @@ struct Completion {
   bool operator==(const Completion&) const = default;
 };
 
-// Some disk has synced `size` bytes while it knew `attempt`, so they may have been committed.
+// Some disk has synced `size` bytes that `attempt` owns, so they may have been committed.
 struct SyncedPrefix {
   Attempt attempt;
   std::uint64_t size = 0;
@@ -102,6 +102,17 @@ struct ManifestReference {
   auto operator<=>(const ManifestReference&) const = default;
 };
 
+// An order to remove the attempts up to `attempt`, which the archive may refuse for a lock. The
+// highest one remains. See models/intent.m.
+struct RemovalIntent {
+  Attempt attempt;
+  std::uint64_t number = 0;  // Rises with each intent of the version.
+  bool is_cancelled = false;
+
+  HAUL_FIELDS(attempt, number, is_cancelled)
+  auto operator<=>(const RemovalIntent&) const = default;
+};
+
 struct UploadState {
   Attempt latest_attempt;   // The highest one that was opened.
   Attempt removed_attempt;  // The tombstone. It covers the attempts up to this one.
@@ -135,6 +146,7 @@ struct UploadState {
   std::vector<FormerHolder> former_holders;  // By ascending id. Release 0.2.0 drops them.
   // The earliest of any attempt, since 1970; 0 if unknown. See upload/protocol/recording.h.
   std::int64_t recording_start_ns = 0;
+  RemovalIntent removal_intent;
 
   [[nodiscard]] bool is_covered(const Attempt& attempt) const { return attempt <= removed_attempt; }
   // A replica acknowledges nothing further for `attempt`, whose truck must start another.
@@ -145,6 +157,16 @@ struct UploadState {
   [[nodiscard]] bool is_live() const { return !is_covered(latest_attempt); }
   // It has a tombstone that covers every attempt, so its bytes are freed.
   [[nodiscard]] bool is_removed() const { return removed_attempt.is_set() && !is_live(); }
+  // Its objects may already be deleted. A tombstone or a cancellation will follow.
+  [[nodiscard]] bool has_pending_intent() const {
+    return !removal_intent.is_cancelled && !is_covered(removal_intent.attempt);
+  }
+  // A DELETE of `object` may be in flight, even after a cancellation, so `attempt` must not rely on
+  // it.
+  [[nodiscard]] bool is_endangered(const ExportRecord& object, const Attempt& attempt) const {
+    return removal_intent.number > 0 && object.attempt <= removal_intent.attempt &&
+           attempt > removal_intent.attempt;
+  }
   // Some completion is uncovered; completions.back() is then the latest.
   [[nodiscard]] bool is_complete() const {
     return seal && !completions.empty() && !is_covered(completions.back().attempt);
@@ -157,14 +179,18 @@ struct UploadState {
   [[nodiscard]] std::uint64_t get_generation() const { return removal_count + 1; }
   // The longest prefix that may have been committed for an uncovered attempt. Survives damage.
   [[nodiscard]] std::uint64_t get_known_size() const;
+  // The highest attempt that has written or adopted the first `size` bytes, which is not 0. A
+  // tombstone that covers it frees a copy of that size. See models/resume.m.
+  [[nodiscard]] Attempt find_owner(std::uint64_t size) const;
   // Of everything that was stored or granted, covered or not.
   [[nodiscard]] upload::Ordinal get_highest_ordinal() const;
   // The verified object of an uncovered attempt with the most bytes, preferably a complete one and
   // a copy. Null if there is none.
   [[nodiscard]] const ExportRecord* find_object() const;
 
-  // Records that a disk which knows latest_attempt has synced `size` bytes.
-  void add_synced_size(std::uint64_t size);
+  // Records that a disk has synced `size` bytes that `owner` owns.
+  void add_synced_size(std::uint64_t size, const Attempt& owner);
+  void add_synced_size(std::uint64_t size) { add_synced_size(size, latest_attempt); }
   // Precedes add_synced_size() for new bytes. Repair, which stays within the known size, is no
   // append.
   void record_append(std::uint64_t size, std::int64_t unix_seconds);
@@ -174,7 +200,8 @@ struct UploadState {
   HAUL_FIELDS(latest_attempt, removed_attempt, kept_attempt, removal_count, expected_size,
               expected_sha256, modification_time_ns, seal, completions, synced_prefixes, exports,
               reserved_ordinal, archived_attempt, purged_attempt, manifest, fenced_attempt,
-              last_append, saved_modification_time_ns, former_holders, recording_start_ns)
+              last_append, saved_modification_time_ns, former_holders, recording_start_ns,
+              removal_intent)
   bool operator==(const UploadState&) const = default;
 };
 

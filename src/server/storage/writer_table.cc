@@ -34,12 +34,12 @@ class WriterTable::Handle final : public CopyWriter {
 
   void append_data(std::uint64_t offset, SharedBytes data,
                    const std::optional<Sha256State>& base_state) override {
-    table_.append_data(writer_,
-                       {offset, std::move(data),
-                        base_state ? std::make_unique<Sha256State>(*base_state) : nullptr});
+    table_.append_data(writer_, {offset, std::move(data),
+                                 base_state ? std::make_unique<Sha256State>(*base_state) : nullptr,
+                                 std::nullopt, writer_->attempt});
   }
-  void append_range(std::uint64_t offset, CopyRange range) override {
-    table_.append_data(writer_, {offset, std::move(range.data), nullptr, range.end_digest});
+  void append_range(std::uint64_t offset, CopyRange range, const Attempt& owner) override {
+    table_.append_data(writer_, {offset, std::move(range.data), nullptr, range.end_digest, owner});
   }
   void flush_data() override { table_.flush_data(*writer_); }
 
@@ -197,6 +197,11 @@ std::uint64_t WriterTable::accept_data(const std::shared_ptr<Writer>& writer, Ap
                                      describe_upload(key))});
     return 0;
   }
+  if (const UploadState& state = upload.stored.record.state;
+      state.removed_attempt.is_set() && state.is_covered(append.attempt)) {
+    fail_writer(writer, {ErrorCause::kRemoved, describe_upload(key) + " was removed"});
+    return 0;
+  }
   if (append.offset > upload.received_size) return 0;
   const std::uint64_t held_size =
       std::min<std::uint64_t>(append.data.size(), upload.received_size - append.offset);
@@ -204,7 +209,7 @@ std::uint64_t WriterTable::accept_data(const std::shared_ptr<Writer>& writer, Ap
       (writer->base_state && writer->base_state->byte_count != append.offset)) {
     writer->base_state = std::move(append.base_state);
   }
-  if (append.offset == 0 && held_size > 0 && !append.end_digest) {
+  if (append.offset == 0 && held_size > 0 && append.end_digest.value_or(0) == 0) {
     writer->base_state = std::make_unique<Sha256State>();
   }
   if (writer->base_state) writer->base_state->update(append.data.view.first(held_size));
@@ -236,7 +241,8 @@ std::uint64_t WriterTable::accept_data(const std::shared_ptr<Writer>& writer, Ap
   }
   append.data.view = append.data.view.subspan(held_size, new_size);
   upload.pending_chunks.push_back({writer, std::move(append.data), std::move(writer->base_state),
-                                   append.end_digest.value_or(0)});
+                                   append.end_digest.value_or(0), append.attempt,
+                                   append.end_digest.has_value()});
   writer->accepted_end = end_offset;
   upload.pending_size += new_size;
   upload.received_size = end_offset;

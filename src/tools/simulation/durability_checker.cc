@@ -109,8 +109,8 @@ void DurabilityChecker::check_dropped_copy(std::size_t server_index,
       if (is_unsealed_fork || read_copy().size < record.copy.get_stored_size()) return;
       return report("as mismatched, but they are the truck's");
     case storage::DropReason::kRemoved:
-      if (!may_be_removed(key, record.state.latest_attempt.ordinal) &&
-          !may_be_removed_before_open(key, record.state.latest_attempt.ordinal)) {
+      if (const upload::Ordinal owner = record.find_copy_owner().ordinal;
+          !may_be_removed(key, owner) && !may_be_removed_before_open(key, owner)) {
         report("as removed, but no operator ordered that");
       }
       return;

@@ -277,7 +277,8 @@ struct ReadRequest {
   VersionKey key;
   std::uint64_t offset = 0;
   std::optional<upload::Seal> seal;  // Only from a copy that has matched it.
-  HAUL_FIELDS(key, offset, seal)
+  storage::Attempt removed_attempt;  // Not from a copy whose owner this tombstone covers.
+  HAUL_FIELDS(key, offset, seal, removed_attempt)
 };
 
 struct ReadReply {
@@ -286,7 +287,8 @@ struct ReadReply {
   std::optional<Failure> failure;
   UploadState state;
   storage::PrefixDigest end_digest = 0;  // See storage::CopyRange.
-  HAUL_FIELDS(data, failure, state, end_digest)
+  storage::Attempt owner;                // Of the copy that `data` is from.
+  HAUL_FIELDS(data, failure, state, end_digest, owner)
 };
 
 // See Node::send_query().

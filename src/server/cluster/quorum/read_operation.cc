@@ -57,7 +57,8 @@ class ReadOperation final : public Operation {
     const auto source = std::ranges::find(sources_, sender, &Source::server);
     if (reply == nullptr || source == sources_.end()) return;
     if (reply->data.size() > 0)
-      return end_read(ReadResult{{std::move(reply->data), reply->end_digest}});
+      return end_read(
+          ReadResult{{std::move(reply->data), reply->end_digest}, std::nullopt, reply->owner});
     state_ = merge_states(state_, reply->state);
     if (is_confirming_loss_ && archive_.failure) {
       const storage::ExportRecord* object = find_object();
@@ -186,7 +187,10 @@ class ReadOperation final : public Operation {
   }
 
   void handle_archive_data(Expected<SharedBytes> data) {
-    if (data) return end_read(ReadResult{{std::move(*data)}, std::move(object_)});
+    if (data) {
+      const storage::Attempt owner = state_.find_owner(object_.size);
+      return end_read(ReadResult{{std::move(*data)}, std::move(object_), owner});
+    }
     archive_.is_awaited = false;
     archive_.failure = data.error();
     // Refused credentials say nothing about the object.
@@ -208,6 +212,8 @@ class ReadOperation final : public Operation {
                 fmt::format("no copy of {} can be read at offset {}",
                             storage::describe_upload(request_.key), request_.offset)};
     if (state_.is_removed()) return {ErrorCause::kRemoved, error.message + ": it was removed"};
+    if (state_.has_pending_intent() && purpose_ != ReadPurpose::kRepair)
+      return {ErrorCause::kUnavailable, error.message + ": it is being removed"};
     const auto add_failure = [&](std::string_view name, const Error& failure) {
       error.message += fmt::format("; {}: {}", name, failure.message);
       if (!error.is_temporary())

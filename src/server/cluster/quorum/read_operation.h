@@ -18,6 +18,7 @@ enum class ReadPurpose : std::uint8_t {
 struct ReadResult {
   storage::CopyRange range;
   std::optional<storage::ExportRecord> object;  // If the bytes come from the archive.
+  storage::Attempt owner;                       // Of the prefix that ends with the bytes.
 };
 
 // `state` is what the caller knows of the exported objects; the replicas add theirs. Fails with

@@ -28,7 +28,8 @@ void ReadQuorum::add_reply(std::size_t index, const ReplicaStanding& standing, C
   Source& source = sources_[index];
   if (standing.is_current && index < replica_count_ &&
       (!source.requirement ||
-       copy.state.removed_attempt > source.requirement->state.removed_attempt)) {
+       copy.state.removed_attempt > source.requirement->state.removed_attempt ||
+       copy.state.removal_intent > source.requirement->state.removal_intent)) {
     source.requirement = copy;
   }
   source.standing = standing;
@@ -38,6 +39,26 @@ void ReadQuorum::add_reply(std::size_t index, const ReplicaStanding& standing, C
 bool ReadQuorum::is_committed(const UploadState& state) const {
   CommittedVersion version{state};
   return find_holders(version);
+}
+
+std::optional<UploadState> ReadQuorum::merge_acknowledgements(const UploadState& state,
+                                                              bool needs_current) const {
+  const auto has_state = [&](const Source& source) {
+    return source.latest && (source.standing.is_current || !needs_current) &&
+           includes_written_back_fields(source.latest->state, state);
+  };
+  std::optional<UploadState> merged;
+  visit_quorums(replica_count_, [&](std::size_t first, std::size_t second) {
+    const Source& left = sources_[first];
+    const Source& right = sources_[second];
+    if (has_state(left) && has_state(right) &&
+        can_commit_together(first, left.standing, second, right.standing)) {
+      merged = merge_states(
+          merged.value_or(UploadState{}),
+          select_written_back_fields(merge_states(left.latest->state, right.latest->state)));
+    }
+  });
+  return merged;
 }
 
 // With only two, one that gets an old disk could commit with the third. See models/fence.m.

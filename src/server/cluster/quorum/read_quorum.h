@@ -36,6 +36,10 @@ class ReadQuorum {
   }
 
   [[nodiscard]] bool is_committed(const UploadState& state) const;
+  // The merged replies of two replicas that both have `state`. Of two such calls with
+  // `needs_current`, at least one returns the other's. See models/resume.m.
+  [[nodiscard]] std::optional<UploadState> merge_acknowledgements(const UploadState& state,
+                                                                  bool needs_current) const;
   // Every replica has fenced `attempt`.
   [[nodiscard]] bool is_fenced(const storage::Attempt& attempt) const;
   // Without `needs_bytes`, only the state must be on a quorum, and the sizes prove nothing.

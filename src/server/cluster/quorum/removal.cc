@@ -20,10 +20,7 @@ class Removal : public std::enable_shared_from_this<Removal> {
   Removal(Context& context, catalog::RemoveQuery query, Callback<catalog::RemoveResult> callback)
       : context_(context), query_(std::move(query)), callback_(std::move(callback)) {}
 
-  void read_versions() { list_matches(&Removal::handle_versions); }
-
- private:
-  void list_matches(void (Removal::*handle_page)(Expected<VersionPage>)) {
+  void read_versions() {
     const auto select_goal = [filter = query_.filter](const VersionKey& key,
                                                       const UploadState& state) {
       return filter.matches(catalog::make_catalog_entry(key, state, 0))
@@ -31,9 +28,10 @@ class Removal : public std::enable_shared_from_this<Removal> {
                  : std::nullopt;
     };
     list_versions(context_, query_.filter.truck, query_.filter.name, select_goal,
-                  std::bind_front(handle_page, shared_from_this()), scope_);
+                  std::bind_front(&Removal::handle_versions, shared_from_this()), scope_);
   }
 
+ private:
   void handle_versions(Expected<VersionPage> page) {
     if (!page) return callback_(make_unexpected(page.error()));
     // A replica that has not answered may have counted more uptime than the two others.
@@ -120,11 +118,21 @@ class Removal : public std::enable_shared_from_this<Removal> {
     for (const ServerId server : context_.placement->get_replicas(key.truck).departing) {
       context_.send_message(server, 0, SyncRequest{key, tombstone});
     }
-    commit_state(context_, key, tombstone,
-                 [self = shared_from_this(), index](const Expected<>& result) {
-                   if (!result) return self->callback_(make_unexpected(result.error()));
-                   self->commit_tombstone(index + 1);
-                 });
+    exchange_state(context_, key, tombstone, /*needs_current=*/true,
+                   [self = shared_from_this(), index](const Expected<UploadState>& state) {
+                     if (!state) return self->callback_(make_unexpected(state.error()));
+                     self->check_acknowledgements(self->versions_[index], *state);
+                     self->commit_tombstone(index + 1);
+                   });
+  }
+
+  // A later attempt that neither replica knew can no longer adopt the bytes. See models/resume.m.
+  void check_acknowledgements(const ListedVersion& version, const UploadState& acknowledged) {
+    if (acknowledged.latest_attempt <= version.committed.state.latest_attempt) return;
+    failure_ = {ErrorCause::kUnavailable,
+                fmt::format("{} was opened again during its removal, and may have kept its bytes; "
+                            "repeat the removal",
+                            storage::describe_upload(version.key))};
   }
 
   // With the rest of the state, so that each replica that has the tombstone knows its hash.
@@ -134,8 +142,8 @@ class Removal : public std::enable_shared_from_this<Removal> {
 
   void delete_objects(std::size_t index) {
     if (index == versions_.size()) {
-      if (fences_.empty()) return callback_(std::move(result_));
-      return list_matches(&Removal::report_fenced_removal);
+      if (failure_) return callback_(make_unexpected(*failure_));
+      return callback_(std::move(result_));
     }
     if (context_.archive == nullptr) {
       for (const storage::ExportRecord& object : versions_[index].committed.state.exports) {
@@ -154,18 +162,6 @@ class Removal : public std::enable_shared_from_this<Removal> {
         }));
   }
 
-  // An attempt that opened between the last read and the tombstone has kept the bytes.
-  void report_fenced_removal(Expected<VersionPage> page) {
-    if (!page) return callback_(make_unexpected(page.error()));
-    for (const ListedVersion& version : page->versions) {
-      if (!version.committed.state.is_live()) continue;
-      std::erase_if(versions_, [&](const ListedVersion& own) { return own.key == version.key; });
-    }
-    if (!versions_.empty()) return callback_(std::move(result_));
-    callback_(make_error(ErrorCause::kUnavailable, "{} was opened again during its removal",
-                         describe_filter(query_.filter)));
-  }
-
   Context& context_;
   const catalog::RemoveQuery query_;
   Callback<catalog::RemoveResult> callback_;
@@ -174,6 +170,7 @@ class Removal : public std::enable_shared_from_this<Removal> {
   std::vector<ListedVersion> versions_;
   std::map<VersionKey, storage::Attempt> fences_;
   catalog::RemoveResult result_;
+  std::optional<Error> failure_;  // Of one version, which does not stop the others.
 };
 
 }  // namespace

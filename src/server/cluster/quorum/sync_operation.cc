@@ -9,16 +9,25 @@ namespace {
 // Between the questions to a server whose answer did not suffice.
 constexpr ExponentialBackoff kPollBackoff{.first_delay = 100ms, .max_delay = 600ms};
 
+// The replicas that must acknowledge a state.
+enum class CommitScope : std::uint8_t {
+  kQuorum,
+  kPreferablyCurrent,
+  kCurrentQuorum,
+  kEveryReplica
+};
+
 class SyncOperation final : public Operation {
  public:
-  // Without a goal, it only commits `desired_state`; with `is_fence`, on every replica.
+  // Without a goal, it only commits `desired_state`.
   SyncOperation(Context& context, VersionKey key, std::optional<SyncGoal> goal,
-                UploadState desired_state, SyncCallback callback, bool is_fence = false)
+                UploadState desired_state, SyncCallback callback,
+                CommitScope scope = CommitScope::kQuorum)
       : Operation(context),
         key_(std::move(key)),
         goal_(goal),
         desired_state_(std::move(desired_state)),
-        is_fence_(is_fence),
+        scope_(scope),
         callback_(std::move(callback)),
         progress_time_(context.now) {}
 
@@ -135,10 +144,25 @@ class SyncOperation final : public Operation {
     return copies;
   }
 
+  [[nodiscard]] bool expects_first_reply() const {
+    for (std::size_t rank = 0; rank < replica_count_; ++rank) {
+      if (!quorum_.get_copy(rank) && !sources_[rank].failure &&
+          !context_.is_silent(sources_[rank].server))
+        return true;
+    }
+    return false;
+  }
+
   [[nodiscard]] std::optional<CommittedVersion> find_result() const {
     if (goal_) return quorum_.find_committed_version(goal_ != SyncGoal::kState);
-    const bool is_stored = is_fence_ ? quorum_.is_fenced(desired_state_.fenced_attempt)
-                                     : quorum_.is_committed(desired_state_);
+    if (scope_ == CommitScope::kCurrentQuorum || scope_ == CommitScope::kPreferablyCurrent) {
+      std::optional<UploadState> state = quorum_.merge_acknowledgements(
+          desired_state_, scope_ == CommitScope::kCurrentQuorum || expects_first_reply());
+      return state ? std::optional(CommittedVersion{std::move(*state)}) : std::nullopt;
+    }
+    const bool is_stored = scope_ == CommitScope::kEveryReplica
+                               ? quorum_.is_fenced(desired_state_.fenced_attempt)
+                               : quorum_.is_committed(desired_state_);
     return is_stored ? std::optional(CommittedVersion{}) : std::nullopt;
   }
 
@@ -172,16 +196,14 @@ class SyncOperation final : public Operation {
     }
     if (!copy) return "does not answer";
     if (!quorum_.is_current(rank)) return "is catching up";
-    if (is_fence_ && copy->state.fenced_attempt < desired_state_.fenced_attempt) {
-      return "needs an upgrade";
-    }
     return copy->stored_size < quorum_.get_target_size() ? "is repairing its copy" : "answers";
   }
 
   [[nodiscard]] std::string describe_replicas() const {
     std::string text =
-        is_fence_ ? fmt::format("not every replica of truck {:?} stops the upload", key_.truck)
-                  : fmt::format("no two replicas of truck {:?} agree", key_.truck);
+        scope_ == CommitScope::kEveryReplica
+            ? fmt::format("not every replica of truck {:?} stops the upload", key_.truck)
+            : fmt::format("no two replicas of truck {:?} agree", key_.truck);
     for (std::size_t rank = 0; rank < replica_count_; ++rank) {
       text += fmt::format("; {} {}", context_.get_server_name(sources_[rank].server),
                           describe_replica(rank));
@@ -192,7 +214,7 @@ class SyncOperation final : public Operation {
   const VersionKey key_;
   const std::optional<SyncGoal> goal_;
   const UploadState desired_state_;
-  const bool is_fence_;
+  const CommitScope scope_;
   SyncCallback callback_;
   std::size_t replica_count_ = 0;
   std::vector<Source> sources_;
@@ -221,12 +243,24 @@ void commit_state(Context& context, VersionKey key, UploadState state, Callback<
                                                           discard_version(std::move(callback))));
 }
 
+void exchange_state(Context& context, VersionKey key, UploadState state, bool needs_current,
+                    Callback<UploadState> callback) {
+  auto extract_state = [callback =
+                            std::move(callback)](Expected<CommittedVersion, SyncFailure> result) {
+    if (!result) return callback(make_unexpected(result.error().error));
+    callback(std::move(result->state));
+  };
+  context.start_operation(std::make_unique<SyncOperation>(
+      context, std::move(key), std::nullopt, std::move(state), std::move(extract_state),
+      needs_current ? CommitScope::kCurrentQuorum : CommitScope::kPreferablyCurrent));
+}
+
 void fence_attempt(Context& context, VersionKey key, const storage::Attempt& attempt,
                    Callback<> callback) {
   context.start_operation(std::make_unique<SyncOperation>(
       context, std::move(key), std::nullopt,
       UploadState{.latest_attempt = attempt, .fenced_attempt = attempt},
-      discard_version(std::move(callback)), /*is_fence=*/true));
+      discard_version(std::move(callback)), CommitScope::kEveryReplica));
 }
 
 }  // namespace haul::cluster

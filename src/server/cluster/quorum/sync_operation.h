@@ -25,6 +25,10 @@ using SyncCallback = std::function<void(Expected<CommittedVersion, SyncFailure>)
 void read_version(Context& context, VersionKey key, SyncGoal goal, SyncCallback callback);
 // Needs no current replica.
 void commit_state(Context& context, VersionKey key, UploadState state, Callback<> callback);
+// Commits `state` on two replicas, and returns their merged replies. Without `needs_current`, it
+// waits for two current ones only while they may answer. See ReadQuorum::merge_acknowledgements().
+void exchange_state(Context& context, VersionKey key, UploadState state, bool needs_current,
+                    Callback<UploadState> callback);
 // After a success nothing further commits for the attempts up to `attempt`. Needs every replica.
 void fence_attempt(Context& context, VersionKey key, const storage::Attempt& attempt,
                    Callback<> callback);

@@ -145,7 +145,7 @@ void Audit::release_copy(const storage::UploadRecord& record) {
       const bool is_needed = unreplicated && unreplicated->state.has_former_holder(context_.self);
       return is_needed ? offer_copy(record) : postpone_release();
     }
-    if (version->state.is_covered(record.state.latest_attempt)) return erase_record(record.key);
+    if (version->state.is_covered(record.find_copy_owner())) return erase_record(record.key);
     const std::uint64_t intact_size = copies_.describe_copy(record).intact_size;
     const std::uint64_t stored_size =
         record.copy.is_mismatched() ? 0 : record.copy.get_stored_size();

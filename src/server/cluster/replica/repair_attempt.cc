@@ -86,7 +86,8 @@ void RepairAttempt::handle_writer_event(const storage::WriterEvent& event) {
 
 void RepairAttempt::fetch_data() {
   const ReadRequest request{key_, offset_,
-                            needs_verified_source_ ? record_.state.seal : std::nullopt};
+                            needs_verified_source_ ? record_.state.seal : std::nullopt,
+                            record_.state.removed_attempt};
   read_from_replicas(context_, request, ReadPurpose::kRepair, record_.state,
                      [this](const Expected<ReadResult>& result) {
                        if (!result)
@@ -94,10 +95,12 @@ void RepairAttempt::fetch_data() {
                        const SharedBytes& data = result->range.data;
                        if (!result->object || !result->object->is_partial) {
                          compared_object_key_.clear();
-                         writer_->append_range(offset_, result->range);
+                         writer_->append_range(offset_, result->range, result->owner);
+                       } else if (offset_ == 0) {
+                         compared_object_key_ = result->object->key;
+                         writer_->append_range(0, result->range, result->owner);
                        } else if (std::exchange(compared_object_key_, result->object->key) ==
-                                      result->object->key ||
-                                  offset_ == 0) {
+                                  result->object->key) {
                          writer_->append_data(offset_, data, std::nullopt);
                        } else {
                          return append_object_prefix(*result->object, 0);

@@ -11,6 +11,8 @@ constexpr Duration kRepairReportDelay = 250ms;
 
 bool can_serve_read(const UploadRecord& record, const ReadRequest& request) {
   if (record.copy.is_mismatched() || record.copy.get_stored_size() <= request.offset) return false;
+  if (request.removed_attempt.is_set() && record.find_copy_owner() <= request.removed_attempt)
+    return false;
   if (!request.seal) return true;
   const auto* damaged = std::get_if<storage::DamagedCopy>(&record.copy.state);
   return damaged != nullptr ? damaged->content == request.seal
@@ -111,24 +113,25 @@ void ReplicaService::handle_request(const Requester& requester, const ListReques
 }
 
 void ReplicaService::handle_request(const Requester& requester, const ReadRequest& request) {
-  const auto send_data = [this, requester](const UploadState& state,
+  const auto send_data = [this, requester](const UploadRecord& record,
                                            Expected<storage::CopyRange> data) {
     if (data) {
-      return context_.send_reply(
-          requester, ReadReply{.data = std::move(data->data), .end_digest = data->end_digest},
-          Channel::kBulk);
+      return context_.send_reply(requester,
+                                 ReadReply{.data = std::move(data->data),
+                                           .end_digest = data->end_digest,
+                                           .owner = record.find_copy_owner()},
+                                 Channel::kBulk);
     }
-    context_.send_reply(requester,
-                        ReadReply{.failure = Failure::from_error(data.error()), .state = state});
+    context_.send_reply(
+        requester, ReadReply{.failure = Failure::from_error(data.error()), .state = record.state});
   };
   auto read_copy = [this, request, send_data](const Expected<UploadRecord>& record) {
     if (!record) return send_data({}, make_error(ErrorCause::kIo, "{}", record.error().message));
     if (!can_serve_read(*record, request)) {
-      return send_data(record->state, make_unexpected(Error{ErrorCause::kNotFound}));
+      return send_data(*record, make_unexpected(Error{ErrorCause::kNotFound}));
     }
-    context_.store.read_copy_range(
-        request.key, request.offset, storage::kMaxReadSize,
-        context_.defer_callback(std::bind_front(send_data, record->state)));
+    context_.store.read_copy_range(request.key, request.offset, storage::kMaxReadSize,
+                                   context_.defer_callback(std::bind_front(send_data, *record)));
   };
   context_.store.find_record(request.key, context_.defer_callback(std::move(read_copy)));
 }

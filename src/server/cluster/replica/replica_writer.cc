@@ -22,15 +22,18 @@ void check_object_for_attempt(Context& context, const VersionKey& key,
                               const UploadState& attempt_state, const Callback<>& handle_quorum,
                               const catalog::ProgressObserver& observer,
                               const Callback<>& callback) {
-  auto check = [&context, key, handle_quorum, observer,
-                callback](const Expected<CommittedVersion, SyncFailure>& version) {
+  auto check = [&context, key, attempt = attempt_state.latest_attempt, handle_quorum, observer,
+                callback](const UploadState& acknowledged,
+                          const Expected<CommittedVersion, SyncFailure>& version) {
     if (!version) return callback(make_unexpected(version.error().error));
-    const storage::ExportRecord* object = version->state.find_object();
-    if (object == nullptr || object->is_partial) {
+    const UploadState state = merge_states(acknowledged, version->state);
+    const storage::ExportRecord* object = state.find_object();
+    if (object == nullptr || object->is_partial || state.has_pending_intent() ||
+        state.is_endangered(*object, state.latest_attempt)) {
       return callback(make_error(ErrorCause::kNotFound, "the version has no complete object"));
     }
     storage::ExportRecord owned = *object;
-    owned.attempt = version->state.latest_attempt;
+    owned.attempt = std::max(owned.attempt, attempt);
     commit_state(context, key, {.latest_attempt = owned.attempt, .exports = {owned}},
                  [&context, key, owned, handle_quorum, observer, callback](Expected<> result) {
                    handle_quorum(result);
@@ -38,10 +41,11 @@ void check_object_for_attempt(Context& context, const VersionKey& key,
                    context.archive->check_object(key, owned, observer, callback);
                  });
   };
-  commit_state(context, key, attempt_state, [&context, key, callback, check](Expected<> result) {
-    if (!result) return callback(std::move(result));
-    read_version(context, key, SyncGoal::kState, check);
-  });
+  exchange_state(context, key, attempt_state, /*needs_current=*/true,
+                 [&context, key, callback, check](const Expected<UploadState>& state) {
+                   if (!state) return callback(make_unexpected(state.error()));
+                   read_version(context, key, SyncGoal::kState, std::bind_front(check, *state));
+                 });
 }
 
 // Only a committed Seal is exported, so no merge can make this copy the right one.
@@ -56,6 +60,14 @@ bool may_use_object(const UploadRecord& record) {
   return copy.is_absent() ||
          (record.state.seal && copy.get_stored_size() < record.state.seal->size &&
           !copy.is_damaged() && !copy.is_mismatched());
+}
+
+// A stream declares no modification time, and has a random id.
+bool is_file(const VersionKey& key, const UploadState& attempt_state) {
+  return attempt_state.modification_time_ns != 0 ||
+         (attempt_state.expected_sha256 &&
+          key.upload_id == upload::derive_upload_id(
+                               {attempt_state.expected_size, *attempt_state.expected_sha256}));
 }
 
 bool would_drop_event(const UploadState& state, const storage::Attempt& attempt) {
@@ -257,6 +269,7 @@ void ReplicaWriter::refuse_writes(Error error) {
 void ReplicaWriter::advance_attempt() {
   if (record_.state.is_stopped(attempt_state_.latest_attempt)) return;
   if (contradicts_exported_seal(record_)) drop_mismatched_copy();
+  if (needs_adoption()) return adopt_copy();
   if (object_check_ == Step::kIdle && may_use_object(record_)) check_object();
   if (object_check_ == Step::kRunning) return;
   if (repair_size_ > 0) start_repair();
@@ -266,6 +279,36 @@ void ReplicaWriter::advance_attempt() {
       (seal_->seal.size > 0 || (!is_writer_opening_ && !status_.refusal))) {
     seal_version();
   }
+}
+
+bool ReplicaWriter::needs_adoption() const {
+  return record_.copy.get_stored_size() > 0 &&
+         record_.find_copy_owner() < attempt_state_.latest_attempt &&
+         !record_.state.is_stopped(attempt_state_.latest_attempt);
+}
+
+// Either the replies have the tombstone of a removal, or that removal's replies have this attempt
+// and it fails. See models/resume.m.
+void ReplicaWriter::adopt_copy() {
+  if (status_.refusal || std::exchange(is_adopting_, true)) return;
+  auto handle_record = [this](const Expected<UploadRecord>& record) {
+    is_adopting_ = false;
+    record ? advance_attempt() : refuse_writes(record.error());
+    mark_changed();
+  };
+  // A truck that has the bytes would otherwise send them again, so its upload need not wait.
+  const bool needs_current = !is_file(get_key(), attempt_state_);
+  exchange_state(context_, get_key(), attempt_state_, needs_current,
+                 [this, writer = weak_from_this(), handle_record](Expected<UploadState> state) {
+                   if (writer.expired()) return;
+                   if (!state) {
+                     is_adopting_ = false;
+                     return advance_attempt();
+                   }
+                   context_.store.adopt_copy(get_key(), std::move(*state),
+                                             attempt_state_.latest_attempt,
+                                             bind_callback(handle_record));
+                 });
 }
 
 // The truck then supplies the bytes again, also if no replica or object can.
@@ -371,7 +414,9 @@ std::uint64_t ReplicaWriter::get_accepted_size() const {
 
 void ReplicaWriter::describe_prefix(WriteStatus& status) const {
   const UploadState& state = record_.state;
-  if (state.latest_attempt < attempt_state_.latest_attempt || record_.copy.is_mismatched()) return;
+  if (state.latest_attempt < attempt_state_.latest_attempt || record_.copy.is_mismatched() ||
+      needs_adoption())
+    return;
   if (state.seal && (record_.copy.is_verified() || object_check_ == Step::kSucceeded)) {
     status.held_size = state.seal->size;
     status.prefix_digest = storage::to_prefix_digest(state.seal->sha256);
@@ -387,6 +432,7 @@ bool ReplicaWriter::send_status() {
   is_changed_ = false;
   // Each of these ends with another change.
   if (is_writer_opening_ || is_storing_attempt_ || is_reading_name_ ||
+      (needs_adoption() && !status_.refusal) ||
       (object_check_ == Step::kRunning && status_.refusal) ||
       (sealing_ == Step::kRunning && (record_.copy.is_absent() || record_.copy.is_verified()))) {
     return false;

@@ -51,13 +51,16 @@ class ReplicaWriter : public std::enable_shared_from_this<ReplicaWriter> {
   void open_copy_writer();
   void handle_writer_event(const storage::WriterEvent& event);
   void refuse_writes(Error error);
-  // Starts whichever of the three steps below has become possible.
+  // Starts whichever of the steps below has become possible.
   void advance_attempt();
+  void adopt_copy();
   void drop_mismatched_copy();
   void check_object();
   void start_repair();
   void seal_version();
   void mark_changed();
+  // An earlier attempt owns the stored bytes, so a removal of that one would free them.
+  [[nodiscard]] bool needs_adoption() const;
   [[nodiscard]] std::uint64_t get_accepted_size() const;
   void describe_prefix(WriteStatus& status) const;
 
@@ -78,6 +81,7 @@ class ReplicaWriter : public std::enable_shared_from_this<ReplicaWriter> {
   bool is_changed_ = false;
   bool is_storing_attempt_ = false;
   bool is_reading_name_ = false;
+  bool is_adopting_ = false;
 
   std::unique_ptr<storage::CopyWriter> writer_;
   std::uint64_t writer_number_ = 0;
