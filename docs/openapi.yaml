@@ -422,6 +422,7 @@ components:
               monthly_quota_bytes: {type: [integer, "null"]}
               quota_state: {type: string, description: "unmetered, available, reserve, exhausted, or empty."}
         fallbacks: {type: object, additionalProperties: {type: integer}, description: By cause.}
+        ordered: {type: boolean, description: "False if the sender had no session number, so that a delayed report may hide a later one."}
         agent_version: {type: [string, "null"], description: Null if no agent has reported.}
         oldest_file:
           type: [object, "null"]
@@ -462,6 +463,7 @@ components:
       properties:
         truck: {type: string}
         report_time: {type: string, format: date-time}
+        ordered: {type: boolean, description: "As for a truck's report."}
         order_version: {type: integer}
         omitted_file_count: {type: integer, description: Files beyond the size limit of a listing.}
         files:

@@ -28,6 +28,8 @@ std::string format_link_usage(const Json& link) {
 // Indented lines below the truck's row.
 std::string format_problems(const Json& truck) {
   std::string text;
+  if (!truck.value("ordered", true) && !truck.at("agent_version").is_null())
+    text += "  unordered report: the agent has no session number\n";
   for (const Json& link : truck.at("links")) {
     if (link.at("quota_state") != "reserve" && link.at("quota_state") != "exhausted") continue;
     text += fmt::format("  quota of {}: {}\n", format_field(link, "name"),

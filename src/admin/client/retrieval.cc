@@ -127,7 +127,8 @@ Expected<> write_spool_list(Client& client, const ListRequest& request, bool sho
                  format_field(spool, "omitted_file_count"));
     }
     if (!is_json) {
-      fmt::print(stderr, "as reported at {}\n", format_field(spool, "report_time"));
+      fmt::print(stderr, "as reported at {}{}\n", format_field(spool, "report_time"),
+                 spool.value("ordered", true) ? "" : " (unordered)");
       return write(format_spool_table(spool));
     }
     std::string text;

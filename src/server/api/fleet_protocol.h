@@ -51,6 +51,7 @@ struct SpoolReport {
   std::string truck;
   std::int64_t report_time_ms = 0;  // Since 1970, at the server.
   upload::SpoolListing listing;
+  bool is_ordered = false;  // See upload::has_granted_session().
 };
 
 struct ListingOrder {

@@ -59,6 +59,7 @@ server::HttpResponse make_json_response(const SpoolReport& report) {
   JsonWriter json;
   json.add_text("truck", report.truck);
   json.add_unix_time("report_time", report.report_time_ms / 1000);
+  json.add_flag("ordered", report.is_ordered);
   json.add_number("order_version", report.listing.order_version);
   json.add_number("omitted_file_count", report.listing.omitted_count);
   json.add_objects("files", report.listing.entries,

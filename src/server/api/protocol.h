@@ -70,8 +70,9 @@ struct TruckStatus {
   std::string certificate_serial;  // Of that handshake.
   tls::UnixTime certificate_expiry_time = 0;
   std::string certificate_key_hash;
+  upload::ReportStamp superseded_stamp;  // See fleet::ReportRank.
   HAUL_FIELDS(name, last_contact_time, report_time_ms, connection_count, report, handshake_time_ms,
-              certificate_serial, certificate_expiry_time, certificate_key_hash)
+              certificate_serial, certificate_expiry_time, certificate_key_hash, superseded_stamp)
 
   // The server that answers the operator adds these.
   bool is_revoked = false;
@@ -81,9 +82,8 @@ struct TruckStatus {
 // In the order of names.
 struct TruckPage {
   std::vector<TruckStatus> trucks;
-  std::optional<std::string> next;           // Empty on the last page.
-  std::optional<tls::UnixTime> server_time;  // Only between servers.
-  HAUL_FIELDS(trucks, next, server_time)
+  std::optional<std::string> next;  // Empty on the last page.
+  HAUL_FIELDS(trucks, next)
 };
 
 // The trucks of all servers that answered.

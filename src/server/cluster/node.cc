@@ -141,6 +141,8 @@ std::shared_ptr<const Placement> Node::get_placement() const {
   return components_->context.placement;
 }
 
+ClusterTime Node::estimate_time() const { return estimate_cluster_time(components_->context); }
+
 ServerReport Node::get_report() const {
   const Components& components = *components_;
   const Context& context = components.context;

@@ -6,6 +6,7 @@
 
 #include "base/task.h"
 #include "server/catalog/catalog.h"
+#include "server/cluster/core/cluster_time.h"
 #include "server/cluster/core/node_config.h"
 #include "server/cluster/core/peer_links.h"
 #include "server/cluster/map/supervision.h"
@@ -71,6 +72,7 @@ class Node final : public Task, public catalog::Coordinator {
   void add_busy_time(Duration time);
   // Null until a map is known. The object is immutable, so other threads may use it.
   [[nodiscard]] std::shared_ptr<const Placement> get_placement() const;
+  [[nodiscard]] ClusterTime estimate_time() const;
   // What this server publishes with its lease. It must hold none unless is_alive.
   [[nodiscard]] ServerReport get_report() const;
   // `now` may be later than the last process(), as after a pause.

@@ -144,10 +144,6 @@ void DocumentReplicator::read_peer(const std::string& server, const std::string&
                 [=, this, callback = std::move(callback)](std::optional<DocumentReply> reply) {
                   if (!reply) return callback(false);
                   Fetch fetch{server, key_prefix, list_differing_buckets(reply->bucket_digests)};
-                  if (reply->bucket_digests.empty()) {  // From release 0.2.0.
-                    for (std::size_t index = 0; index < kBucketCount; ++index)
-                      fetch.remaining_buckets.push_back(index);
-                  }
                   fetch.callback = [callback](const Fetch& result) {
                     callback(result.remaining_buckets.empty() && !result.lacks_document);
                   };

@@ -54,7 +54,8 @@ Expected<admin::SpoolReport> decode_listing(const StoredListing& listing) {
                       listing.truck);
   }
   std::ranges::sort(decoded->entries, {}, &upload::SpoolEntry::name);
-  return admin::SpoolReport{listing.truck, listing.report_time_ms, std::move(*decoded)};
+  return admin::SpoolReport{listing.truck, listing.report_time_ms, std::move(*decoded),
+                            upload::has_granted_session(listing.stamp)};
 }
 
 }  // namespace haul::fleet

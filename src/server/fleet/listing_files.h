@@ -4,6 +4,7 @@
 #include <filesystem>
 
 #include "server/api/fleet_protocol.h"
+#include "server/fleet/report_order.h"
 
 namespace haul::fleet {
 
@@ -11,8 +12,12 @@ struct StoredListing {
   std::string truck;
   std::int64_t report_time_ms = 0;  // Since 1970; 0 if there is no listing.
   Buffer frame;                     // As the truck sent it, so untrusted.
-  std::optional<upload::ReportSequence> sequence;
-  HAUL_FIELDS(truck, report_time_ms, frame, sequence)
+  ReservedField sequence;
+  std::optional<upload::ReportStamp> stamp;
+  upload::ReportStamp superseded_stamp;
+  HAUL_FIELDS(truck, report_time_ms, frame, sequence, stamp, superseded_stamp)
+
+  [[nodiscard]] ReportRank get_rank() const { return {report_time_ms, stamp, superseded_stamp}; }
 };
 
 // Creates `directory` if needed, but not its parent.

@@ -34,12 +34,18 @@ void OrderIndex::add_unsynced_order(const OrderKey& key, std::uint64_t version) 
   latest_versions_[key.truck][key.kind] = version;
 }
 
+void OrderIndex::suspend_requests() {
+  const std::lock_guard lock(mutex_);
+  is_suspended_ = true;
+}
+
 std::vector<std::string> OrderIndex::expire_requests(const DocumentTable& table,
                                                      std::int64_t unix_seconds) {
   const std::lock_guard lock(mutex_);
+  const bool was_suspended = std::exchange(is_suspended_, false);
   std::vector<std::string> trucks;
   for (auto& [truck, requests] : requests_) {
-    bool has_changed = false;
+    bool has_changed = was_suspended && !requests.empty();
     for (auto& [id, request] : requests) {
       const bool is_open = request.record.is_open(unix_seconds);
       has_changed |= std::exchange(request.is_open, is_open) != is_open;
@@ -79,6 +85,10 @@ std::vector<upload::TruckDocumentPtr> OrderIndex::list_documents(const std::stri
     for (const auto& [kind, document] : owner->second) {
       (kind == DocumentKind::kRequests ? documents.front() : documents.emplace_back()) = document;
     }
+  }
+  if (const auto requests = requests_.find(truck);
+      is_suspended_ && requests != requests_.end() && !requests->second.empty()) {
+    documents.erase(documents.begin());
   }
   return documents;
 }

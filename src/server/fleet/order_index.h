@@ -15,6 +15,8 @@ class OrderIndex {
   std::optional<std::string> update_document(const Document& document, std::int64_t unix_seconds);
   // Only list_latest_versions() includes it, until update_document().
   void add_unsynced_order(const OrderKey& key, std::uint64_t version);
+  // Until expire_requests(), a truck whose requests depend on the time is sent no list of them.
+  void suspend_requests();
   // Also restores those that `table` still has, after the clock was set back. Returns the trucks
   // whose documents have changed.
   std::vector<std::string> expire_requests(const DocumentTable& table, std::int64_t unix_seconds);
@@ -37,6 +39,7 @@ class OrderIndex {
   std::map<std::string, std::map<upload::DocumentKind, upload::TruckDocumentPtr>> documents_;
   std::map<std::string, std::map<upload::DocumentKind, std::uint64_t>> latest_versions_;
   std::map<std::string, OpenRequests> requests_;
+  bool is_suspended_ = false;
 };
 
 }  // namespace haul::fleet

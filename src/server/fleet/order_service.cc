@@ -29,10 +29,35 @@ ResultCallback bind_value(Callback<Value> callback, Value value) {
   };
 }
 
+// Its state is kExpired if its time has passed. Empty if `document` is null or no longer listed.
+std::optional<RequestRecord> read_request(const DocumentPtr& document, absl::Time now) {
+  if (!document || document->is_expired(absl::ToUnixSeconds(now))) return std::nullopt;
+  std::optional<RequestRecord> record = parse_request_document(*document);
+  if (record) record->state = record->get_state(absl::ToUnixSeconds(now));
+  return record;
+}
+
 }  // namespace
 
+Expected<absl::Time> OrderService::read_agreed_time() const {
+  const ClockReading clock = read_clock_();
+  if (clock.has_majority) return clock.time;
+  return make_error(ErrorCause::kUnavailable,
+                    "requests need a majority of the servers whose clocks agree within a minute; "
+                    "start the servers that are down, or synchronize the clocks");
+}
+
+void OrderService::read_requests(const std::string& key_prefix, Callback<absl::Time> callback) {
+  replicator_.read_documents(key_prefix,
+                             [this, callback = std::move(callback)](const Expected<>& result) {
+                               callback(result.and_then([this] { return read_agreed_time(); }));
+                             });
+}
+
 void OrderService::create_request(RequestRecord record, Callback<RequestRecord> callback) {
-  const absl::Time now = read_clock_().upper_median;
+  const Expected<absl::Time> time = read_agreed_time();
+  if (!time) return callback(make_unexpected(time.error()));
+  const absl::Time now = *time;
   record.creation_unix_seconds = absl::ToUnixSeconds(now);
   record.expiry_unix_seconds = record.creation_unix_seconds + kRequestLifetimeSeconds;
   record.request.id =
@@ -41,7 +66,7 @@ void OrderService::create_request(RequestRecord record, Callback<RequestRecord> 
   const std::size_t open_count = std::ranges::count_if(
       table_.list_documents(make_request_prefix(record.truck)), [&](const DocumentPtr& document) {
         const std::optional<RequestRecord> other = parse_request_document(*document);
-        return other && other->is_open(read_unix_seconds());
+        return other && other->is_open(record.creation_unix_seconds);
       });
   if (open_count >= upload::kMaxOpenRequestCount) {
     return callback(make_error(ErrorCause::kLimitExceeded,
@@ -53,15 +78,14 @@ void OrderService::create_request(RequestRecord record, Callback<RequestRecord> 
 
 void OrderService::find_request(const admin::RequestKey& key, Callback<RequestRecord> callback) {
   const std::string document_key = make_request_key(key.truck, key.id);
-  replicator_.read_documents(
-      document_key,
-      [this, key, document_key, callback = std::move(callback)](const Expected<>& result) {
-        if (!result) return callback(make_unexpected(result.error()));
-        if (const auto record = read_request(table_.find_document(document_key)))
-          return callback(*record);
-        callback(make_error(ErrorCause::kNotFound, "truck {:?} has no request {:016x}", key.truck,
-                            key.id));
-      });
+  read_requests(document_key, [this, key, document_key,
+                               callback = std::move(callback)](const Expected<absl::Time>& now) {
+    if (!now) return callback(make_unexpected(now.error()));
+    if (const auto record = read_request(table_.find_document(document_key), *now))
+      return callback(*record);
+    callback(
+        make_error(ErrorCause::kNotFound, "truck {:?} has no request {:016x}", key.truck, key.id));
+  });
 }
 
 void OrderService::cancel_request(const admin::RequestKey& key, Callback<RequestRecord> callback) {
@@ -75,14 +99,14 @@ void OrderService::cancel_request(const admin::RequestKey& key, Callback<Request
 
 void OrderService::list_requests(const admin::RequestsQuery& query,
                                  Callback<admin::RequestPage> callback) {
-  replicator_.read_documents(
-      make_request_prefix(query.truck),
-      [this, query, callback = std::move(callback)](const Expected<>& result) {
-        callback(result.map([&] { return read_request_page(query); }));
-      });
+  read_requests(make_request_prefix(query.truck), [this, query, callback = std::move(callback)](
+                                                      const Expected<absl::Time>& result) {
+    callback(result.map([&](absl::Time now) { return read_request_page(query, now); }));
+  });
 }
 
-admin::RequestPage OrderService::read_request_page(const admin::RequestsQuery& query) const {
+admin::RequestPage OrderService::read_request_page(const admin::RequestsQuery& query,
+                                                   absl::Time now) const {
   std::vector<DocumentPtr> documents = table_.list_documents(make_request_prefix(query.truck));
   std::erase_if(documents,
                 [&](const DocumentPtr& document) { return document->key <= query.cursor; });
@@ -90,12 +114,14 @@ admin::RequestPage OrderService::read_request_page(const admin::RequestsQuery& q
   std::ranges::partial_sort(documents, documents.begin() + count, {}, &Document::key);
   admin::RequestPage page{.next = count < documents.size() ? documents[count - 1]->key : ""};
   for (const DocumentPtr& document : std::span(documents).first(count)) {
-    if (auto record = read_request(document)) page.requests.push_back(std::move(*record));
+    if (auto record = read_request(document, now)) page.requests.push_back(std::move(*record));
   }
   return page;
 }
 
 void OrderService::record_progress(const std::vector<admin::TruckStatus>& trucks) {
+  // A truck reports each change once, so none is dropped while the time is unknown.
+  const absl::Time now = read_agreed_time().value_or(absl::UnixEpoch());
   std::vector<Document> documents;
   // After a failure, anti-entropy delivers the documents.
   const auto write_batch = [&] {
@@ -103,7 +129,8 @@ void OrderService::record_progress(const std::vector<admin::TruckStatus>& trucks
   };
   for (const admin::TruckStatus& truck : trucks) {
     for (const upload::RequestReport& progress : truck.report.requests) {
-      auto record = read_request(table_.find_document(make_request_key(truck.name, progress.id)));
+      auto record =
+          read_request(table_.find_document(make_request_key(truck.name, progress.id)), now);
       if (!record || record->state > RequestState::kUploading || record->progress == progress)
         continue;
       record->progress = progress;
@@ -176,13 +203,6 @@ void OrderService::order_listing(const std::string& truck, std::uint64_t reporte
         document.version = std::max(document.version, reported_version + 1);
         write_orders({document}, bind_value(callback, admin::ListingOrder{document.version}));
       });
-}
-
-std::optional<RequestRecord> OrderService::read_request(const DocumentPtr& document) const {
-  if (!document || document->is_expired(read_unix_seconds())) return std::nullopt;
-  std::optional<RequestRecord> record = parse_request_document(*document);
-  if (record) record->state = record->get_state(read_unix_seconds());
-  return record;
 }
 
 // A truck accepts only a higher version. The time provides one even after the loss of all disks.

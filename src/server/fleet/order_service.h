@@ -16,11 +16,9 @@ using catalog::Callback;
 // callback may run inside the call.
 class OrderService {
  public:
-  // They differ while the known clocks are tied, so that a wrong one ends no request early.
   struct ClockReading {
     absl::Time time;
-    absl::Time lower_median;
-    absl::Time upper_median;
+    bool has_majority = false;  // See cluster::ClusterTime. Requests are unavailable without it.
   };
   using WallClock = std::function<ClockReading()>;
 
@@ -53,13 +51,12 @@ class OrderService {
                      Callback<admin::ListingOrder> callback);
 
  private:
-  // Decides whether a request has expired.
-  [[nodiscard]] std::int64_t read_unix_seconds() const {
-    return absl::ToUnixSeconds(read_clock_().lower_median);
-  }
-  // Its state is kExpired if its time has passed. Empty if `document` is null or no longer listed.
-  [[nodiscard]] std::optional<admin::RequestRecord> read_request(const DocumentPtr& document) const;
-  [[nodiscard]] admin::RequestPage read_request_page(const admin::RequestsQuery& query) const;
+  // The time that creates and expires requests.
+  [[nodiscard]] Expected<absl::Time> read_agreed_time() const;
+  // Passes that time, once the table has every request with `key_prefix`.
+  void read_requests(const std::string& key_prefix, Callback<absl::Time> callback);
+  [[nodiscard]] admin::RequestPage read_request_page(const admin::RequestsQuery& query,
+                                                     absl::Time now) const;
   [[nodiscard]] Document make_order(const OrderKey& key, const std::string& content,
                                     absl::Time time) const;
   void write_orders(std::vector<Document> documents, ResultCallback callback);

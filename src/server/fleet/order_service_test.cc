@@ -18,7 +18,7 @@ class OrderServiceTest : public DocumentCluster {
   OrderService& make_service(const std::string& server) {
     Process& process = get_process(server);
     return services_.emplace_back(process.store->get_table(), *process.replicator, random_, [this] {
-      return OrderService::ClockReading{wall_time_, wall_time_, wall_time_};
+      return OrderService::ClockReading{wall_time_, has_clock_majority_};
     });
   }
 
@@ -71,6 +71,7 @@ class OrderServiceTest : public DocumentCluster {
   }
 
   absl::Time wall_time_ = absl::FromUnixSeconds(1'800'000'000);
+  bool has_clock_majority_ = true;
   std::deque<OrderService> services_;
 };
 
@@ -83,6 +84,38 @@ TEST_F(OrderServiceTest, AServerThatMissedARequestNeverDeniesIt) {
   EXPECT_EQ(read_state("4", {"truck", {.id = 1}}).error().cause, ErrorCause::kNotFound);
   set_isolated({"2", "3", "4"});
   EXPECT_EQ(create_request("truck", "*").error().cause, ErrorCause::kUnavailable);
+}
+
+TEST_F(OrderServiceTest, NeitherCreatesNorExpiresARequestWithoutAMajorityOfTheClocks) {
+  const RequestRecord record = create_request("truck", "*").value();
+  has_clock_majority_ = false;
+  wall_time_ += absl::Hours(60 * 24);
+  EXPECT_EQ(create_request("truck", "*").error().cause, ErrorCause::kUnavailable);
+  EXPECT_EQ(read_state("1", record).error().cause, ErrorCause::kUnavailable);
+  EXPECT_EQ(read_state("1", record, &OrderService::cancel_request).error().cause,
+            ErrorCause::kUnavailable);
+  EXPECT_EQ(
+      call_service<admin::RequestPage>("1", &OrderService::list_requests, admin::RequestsQuery{})
+          .error()
+          .cause,
+      ErrorCause::kUnavailable);
+  report_progress("1", "truck", {.id = record.request.id, .is_done = true});
+  has_clock_majority_ = true;
+  wall_time_ -= absl::Hours(60 * 24);
+  EXPECT_EQ(read_state("1", record).value(), RequestState::kDone);
+}
+
+TEST_F(OrderServiceTest, ASuspendedIndexWithholdsOnlyTheListsThatDependOnTheTime) {
+  const RequestRecord record = create_request("truck", "*").value();
+  OrderIndex index;
+  index.update_document(make_request_document(record), record.expiry_unix_seconds + 1);
+  index.suspend_requests();
+  EXPECT_TRUE(index.list_documents("truck").empty());
+  EXPECT_EQ(index.list_documents("other").size(), 1U);
+  EXPECT_THAT(
+      index.expire_requests(get_process("0").store->get_table(), record.creation_unix_seconds),
+      ElementsAre("truck"));
+  EXPECT_NE(index.list_documents("truck").at(0)->id.version, 0U);
 }
 
 TEST_F(OrderServiceTest, AWipedServerAndStaleOnesDoNotDenyARequest) {

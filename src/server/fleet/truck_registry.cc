@@ -1,24 +1,25 @@
 #include "server/fleet/truck_registry.h"
 
+#include <absl/time/clock.h>
+
 #include <algorithm>
 
 #include "base/tagged_codec.h"
 #include "server/fleet/checksummed_file.h"
+#include "server/fleet/report_order.h"
 #include "server/fleet/truck_snapshot.h"
 
 namespace haul::server {
 namespace {
 
-// `haul send` knows nothing of the spool, so it replaces an agent's report only after this long.
-constexpr std::int64_t kAgentReportPrecedenceMs = 86'400'000;
-constexpr tls::UnixTime kMaxClockSkewSeconds = 3600;
 // A version is a time in milliseconds, and no truck may exhaust their range.
 constexpr tls::UnixTime kMaxVersionLeadSeconds = 10 * 366 * 86'400;
 // A page ends with the truck that reaches this size, so that it fits a message between servers.
 constexpr std::size_t kMaxPageBytes = kMebibyte;
 
-std::int64_t rank_report(const admin::TruckStatus& truck) {
-  return truck.report_time_ms + (truck.report.agent_version.empty() ? 0 : kAgentReportPrecedenceMs);
+fleet::ReportRank get_report_rank(const admin::TruckStatus& truck) {
+  return {truck.report_time_ms, truck.report.stamp, truck.superseded_stamp,
+          !truck.report.agent_version.empty()};
 }
 
 std::uint64_t find_reported_version(const upload::TruckReport& report, upload::DocumentKind kind,
@@ -32,31 +33,29 @@ std::uint64_t find_reported_version(const upload::TruckReport& report, upload::D
 
 }  // namespace
 
-bool is_far_ahead(tls::UnixTime time, tls::UnixTime now) {
-  return time > now + kMaxClockSkewSeconds;
-}
-
 bool is_plausible_version(std::uint64_t version, tls::UnixTime now) {
   return std::cmp_less(version / 1000, now + kMaxVersionLeadSeconds);
 }
 
 void merge_truck_status(admin::TruckStatus& merged, admin::TruckStatus truck, tls::UnixTime now) {
   merged.connection_count += truck.connection_count;
-  const bool is_merged_ahead = is_far_ahead(merged.last_contact_time, now);
-  const bool is_truck_ahead = is_far_ahead(truck.last_contact_time, now);
-  if (is_truck_ahead && !is_merged_ahead && !merged.name.empty()) return;
-  if (is_merged_ahead && !is_truck_ahead) merged = {.connection_count = merged.connection_count};
   merged.name = std::move(truck.name);
-  merged.last_contact_time = std::max(merged.last_contact_time, truck.last_contact_time);
-  if (truck.handshake_time_ms >= merged.handshake_time_ms) {
+  const std::int64_t now_ms = now * 1000;
+  if (merged.last_contact_time == 0 ||
+      fleet::rank_date(truck.last_contact_time * 1000, now_ms) >
+          fleet::rank_date(merged.last_contact_time * 1000, now_ms))
+    merged.last_contact_time = truck.last_contact_time;
+  if (fleet::rank_date(truck.handshake_time_ms, now_ms) >=
+      fleet::rank_date(merged.handshake_time_ms, now_ms)) {
     merged.handshake_time_ms = truck.handshake_time_ms;
     merged.certificate_serial = std::move(truck.certificate_serial);
     merged.certificate_expiry_time = truck.certificate_expiry_time;
     merged.certificate_key_hash = std::move(truck.certificate_key_hash);
   }
-  const bool is_later = is_later_sequence(truck.report.sequence, merged.report.sequence)
-                            .value_or(rank_report(truck) >= rank_report(merged));
-  if (!is_later) return;
+  const fleet::ReportRank rank = get_report_rank(truck);
+  const fleet::ReportRank known_rank = get_report_rank(merged);
+  merged.superseded_stamp = std::max(rank.get_highest_stamp(), known_rank.get_highest_stamp());
+  if (!fleet::supersedes_report(rank, known_rank, now_ms)) return;
   merged.report_time_ms = truck.report_time_ms;
   merged.report = std::move(truck.report);
 }
@@ -65,35 +64,43 @@ void TruckRegistry::merge_truck(admin::TruckStatus truck, bool is_own_contact) {
   if (entries_.size() >= kMaxTruckCount && !entries_.contains(truck.name)) return;
   Entry& entry = entries_[truck.name];
   admin::TruckStatus merged = decode_entry(entry);
-  const tls::UnixTime now = clock_.read_time_ms() / 1000;
+  const tls::UnixTime now = read_time_ms() / 1000;
   fleet_configuration_version_ =
       std::max(fleet_configuration_version_,
                find_reported_version(truck.report, upload::DocumentKind::kFleetConfiguration, now));
   if (is_own_contact) {
-    if (is_far_ahead(merged.last_contact_time, now)) merged = {};
-    discard_rewound_sequence(entry, truck.report, merged.report);
-    // What happens now follows all that is known, although another server's clock may be ahead.
-    for (const auto time :
-         {&admin::TruckStatus::report_time_ms, &admin::TruckStatus::handshake_time_ms}) {
-      if (truck.*time != 0) truck.*time = std::max(truck.*time, merged.*time + 1);
+    if (truck.report_time_ms != 0) {
+      truck.report_time_ms =
+          fleet::date_arrival(get_report_rank(truck), get_report_rank(merged), now * 1000);
+    }
+    if (truck.handshake_time_ms != 0) {
+      truck.handshake_time_ms =
+          fleet::date_arrival({truck.handshake_time_ms}, {merged.handshake_time_ms}, now * 1000);
     }
     if (!std::exchange(entry.is_changed, true)) changed_entries_.push_back(&entry);
   }
   merge_truck_status(merged, std::move(truck), now);
   merged.connection_count = 0;
+  entry.highest_stamp = std::max(entry.highest_stamp, merged.superseded_stamp);
   if (std::exchange(entry.encoded_status, encode_tagged(merged)) != entry.encoded_status)
     is_saved_ = false;
 }
 
-// After a virtual machine has returned to a snapshot, its reports would otherwise be ignored, also
-// by a replica that has missed the first of them.
-void TruckRegistry::discard_rewound_sequence(Entry& entry, upload::TruckReport& report,
-                                             const upload::TruckReport& known) {
-  if (!report.sequence) return;
-  if (known.sequence && is_sequence_rewound(*report.sequence, *known.sequence) &&
-      is_later_sequence(known.sequence, report.sequence).has_value())
-    entry.rewound_boot_hash = report.sequence->boot_hash;
-  if (entry.rewound_boot_hash == report.sequence->boot_hash) report.sequence.reset();
+std::int64_t TruckRegistry::read_time_ms() const {
+  return absl::ToUnixMillis(absl::Now()) + clock_offset_.load() / 1ms;
+}
+
+void TruckRegistry::record_listing_stamp(const std::string& truck,
+                                         const upload::ReportStamp& stamp) {
+  const std::lock_guard lock(mutex_);
+  if (const auto entry = entries_.find(truck); entry != entries_.end())
+    entry->second.highest_stamp = std::max(entry->second.highest_stamp, stamp);
+}
+
+upload::ReportStamp TruckRegistry::find_highest_stamp(const std::string& truck) const {
+  const std::lock_guard lock(mutex_);
+  const auto entry = entries_.find(truck);
+  return entry == entries_.end() ? upload::ReportStamp() : entry->second.highest_stamp;
 }
 
 admin::TruckStatus TruckRegistry::decode_entry(const Entry& entry) {
@@ -103,7 +110,7 @@ admin::TruckStatus TruckRegistry::decode_entry(const Entry& entry) {
 }
 
 void TruckRegistry::record_connection_change(const tls::Identity& truck, bool is_open) {
-  const std::int64_t now_ms = clock_.read_time_ms();
+  const std::int64_t now_ms = read_time_ms();
   const std::lock_guard lock(mutex_);
   // A connection may outlive its links by minutes, so neither its existence nor its end is a
   // contact.
@@ -123,11 +130,11 @@ void TruckRegistry::record_connection_change(const tls::Identity& truck, bool is
 
 void TruckRegistry::record_heartbeat(const std::string& truck) {
   const std::lock_guard lock(mutex_);
-  merge_truck({truck, clock_.read_time_ms() / 1000}, /*is_own_contact=*/true);
+  merge_truck({truck, read_time_ms() / 1000}, /*is_own_contact=*/true);
 }
 
 void TruckRegistry::record_report(const std::string& truck, const upload::TruckReport& report) {
-  const std::int64_t now_ms = clock_.read_time_ms();
+  const std::int64_t now_ms = read_time_ms();
   const std::lock_guard lock(mutex_);
   merge_truck({truck, now_ms / 1000, now_ms, 0, report}, /*is_own_contact=*/true);
 }
@@ -201,7 +208,7 @@ std::uint64_t TruckRegistry::find_configuration_version(const std::string& truck
                                                         const admin::TruckPage& page) const {
   const auto kind = truck.empty() ? upload::DocumentKind::kFleetConfiguration
                                   : upload::DocumentKind::kTruckConfiguration;
-  const tls::UnixTime now = clock_.read_time_ms() / 1000;
+  const tls::UnixTime now = read_time_ms() / 1000;
   const std::lock_guard lock(mutex_);
   std::uint64_t version = truck.empty() ? fleet_configuration_version_ : 0;
   for (const admin::TruckStatus& status : page.trucks)

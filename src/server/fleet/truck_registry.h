@@ -10,18 +10,13 @@
 
 #include "server/api/protocol.h"
 #include "server/fleet/access_control.h"
-#include "server/fleet/cluster_clock.h"
 
 namespace haul::server {
-
-// True if a clock that was wrong must have given `time`.
-bool is_far_ahead(tls::UnixTime time, tls::UnixTime now);
 
 // False for a version from a truck that is so far ahead of `now` that no order may exceed it.
 bool is_plausible_version(std::uint64_t version, tls::UnixTime now);
 
-// Combines two servers' knowledge of one truck, in any order. Adds their connections. A contact far
-// ahead of `now` would hide every later one, and the truck's silence, so any other replaces it.
+// Combines two servers' knowledge of one truck, in any order. Adds their connections.
 void merge_truck_status(admin::TruckStatus& merged, admin::TruckStatus truck, tls::UnixTime now);
 
 // Thread-safe.
@@ -32,10 +27,16 @@ class TruckRegistry {
   static constexpr std::size_t kPageSize = 1024;
   static constexpr tls::UnixTime kRetentionSeconds = 90 * 86'400;
 
-  ClusterClock& get_clock() { return clock_; }
+  // From the system clock to the cluster's time.
+  void set_clock_offset(std::chrono::seconds offset) { clock_offset_ = offset; }
+  // The cluster's time, since 1970.
+  [[nodiscard]] std::int64_t read_time_ms() const;
   void record_connection_change(const tls::Identity& truck, bool is_open);
   void record_heartbeat(const std::string& truck);
   void record_report(const std::string& truck, const upload::TruckReport& report);
+  void record_listing_stamp(const std::string& truck, const upload::ReportStamp& stamp);
+  // As upload::ServerHooks::find_highest_stamp.
+  [[nodiscard]] upload::ReportStamp find_highest_stamp(const std::string& truck) const;
   // From a snapshot or another server. Ignores their connections, and those silent for
   // kRetentionSeconds.
   void merge_trucks(std::vector<admin::TruckStatus> trucks, tls::UnixTime now);
@@ -66,16 +67,14 @@ class TruckRegistry {
     Buffer encoded_status;
     std::uint32_t connection_count = 0;
     bool is_changed = false;
-    std::optional<std::uint32_t> rewound_boot_hash;  // Dates order the reports of that boot.
+    upload::ReportStamp highest_stamp;  // Of its reports and listings.
   };
 
   // The caller holds the mutex.
   void merge_truck(admin::TruckStatus truck, bool is_own_contact);
-  static void discard_rewound_sequence(Entry& entry, upload::TruckReport& report,
-                                       const upload::TruckReport& known);
   static admin::TruckStatus decode_entry(const Entry& entry);
 
-  ClusterClock clock_;
+  std::atomic<std::chrono::seconds> clock_offset_{};
   mutable std::mutex mutex_;
   std::map<std::string, Entry> entries_;
   std::uint64_t fleet_configuration_version_ = 0;

@@ -2,72 +2,86 @@
 
 #include <gtest/gtest.h>
 
+#include <algorithm>
+
 namespace haul::server {
 namespace {
 
-using upload::ReportSequence;
+using upload::ReportStamp;
 
-// Returns the sequence of the selected report. The first has the later date.
-std::optional<ReportSequence> merge_reports(std::optional<ReportSequence> first,
-                                            std::optional<ReportSequence> second) {
-  const admin::TruckStatus left{"truck", 1600, 1'600'000, 0, {.sequence = first}};
-  const admin::TruckStatus right{"truck", 1000, 1'000'000, 0, {.sequence = second}};
-  std::array merged{left, right};
-  merge_truck_status(merged[0], right, 1000);
-  merge_truck_status(merged[1], left, 1000);
-  EXPECT_EQ(merged[0].report, merged[1].report);
-  return merged[0].report.sequence;
+constexpr tls::UnixTime kNow = 1'800'000'000;
+constexpr std::int64_t kDaySeconds = 86'400;
+
+struct Report {
+  std::int64_t age_seconds = 0;
+  std::optional<ReportStamp> stamp;
+  std::string agent_version = "1";
+};
+
+// Returns the index of the report that is shown, which every order of the merges must select.
+std::uint64_t select_report(const std::vector<Report>& reports) {
+  std::vector<admin::TruckStatus> trucks;
+  trucks.reserve(reports.size());
+  for (const auto& [age_seconds, stamp, agent_version] : reports) {
+    trucks.push_back(
+        {"truck",
+         kNow - age_seconds,
+         1000 * (kNow - age_seconds),
+         0,
+         {.backlog_bytes = trucks.size(), .agent_version = agent_version, .stamp = stamp}});
+  }
+  const auto get_index = [](const admin::TruckStatus& truck) { return truck.report.backlog_bytes; };
+  std::optional<std::uint64_t> index;
+  do {
+    admin::TruckStatus merged;
+    for (const admin::TruckStatus& truck : trucks) merge_truck_status(merged, truck, kNow);
+    EXPECT_EQ(get_index(merged), index.value_or(get_index(merged)));
+    index = get_index(merged);
+  } while (std::ranges::next_permutation(trucks, {}, get_index).found);
+  return *index;
 }
 
-TEST(TruckRegistryTest, SequencesOverrideDatesOnlyWhereTheyProveAnOrder) {
-  const ReportSequence old_sequence{2, 1, 500};
-  for (const ReportSequence later : {ReportSequence{2, 0, 501}, {3, 2, 1}})
-    EXPECT_EQ(merge_reports(old_sequence, later), later);
-  EXPECT_EQ(merge_reports(old_sequence, ReportSequence{3, 1, 900}), old_sequence);
-  EXPECT_EQ(merge_reports(old_sequence, std::nullopt), old_sequence);
-  EXPECT_EQ(merge_reports(std::nullopt, old_sequence), std::nullopt);
-}
-
-TEST(TruckRegistryTest, IgnoresADelayedReportButNotARewoundSequence) {
-  for (const std::uint64_t rewound_ms : {1000, 898'000}) {
-    TruckRegistry trucks;
-    const auto record_report = [&](std::uint64_t time_ms, std::int64_t session_start_ms) {
-      trucks.record_report("truck", {.backlog_bytes = time_ms,
-                                     .sequence = {{2, 1, time_ms, 100, session_start_ms, 5000}}});
-      return trucks.find_truck("truck").trucks.at(0).report.backlog_bytes;
-    };
-    EXPECT_EQ(record_report(900'000, 4000), 900'000U);
-    EXPECT_EQ(record_report(1000, 3000), 900'000U);
-    EXPECT_EQ(record_report(899'000, 5000), 900'000U);
-    EXPECT_EQ(record_report(rewound_ms, 5001), rewound_ms);
-    EXPECT_EQ(record_report(rewound_ms + 1000, 5001), rewound_ms + 1000);
+TEST(TruckRegistryTest, TheHighestStampWinsWhateverTheDates) {
+  for (const std::int64_t age_seconds : {-kDaySeconds, -600L, 0L, 600L, 2 * kDaySeconds}) {
+    EXPECT_EQ(select_report({{0, {{1, 900}}}, {-10, {{2, 4}}}, {age_seconds, {{2, 5}}}}), 2U);
   }
 }
 
-TEST(TruckRegistryTest, DatesDecideIfTheTruckClockAndTheSessionContradictTheSequences) {
-  const ReportSequence rewound{2, 1, 1000, 9000, 5001};
-  const ReportSequence delayed{2, 1, 1000, 9000, 5000};
-  for (const ReportSequence other :
-       {ReportSequence{2, 1, 900'000, 100, 0, 5000}, {3, 2, 1000, 5000, 0, 5000}}) {
-    EXPECT_EQ(merge_reports(rewound, other), rewound);
-    EXPECT_EQ(merge_reports(delayed, other), other);
-  }
-  const ReportSequence later{3, 2, 1000, 9100};
-  EXPECT_EQ(merge_reports(rewound, later), later);
+TEST(TruckRegistryTest, DatesOrderTheReportsOfAnAgentWithoutStamps) {
+  EXPECT_EQ(select_report({{20}, {10}, {-kDaySeconds}}), 1U);
+  EXPECT_EQ(select_report({{20, {{1, 1}}}, {10}}), 1U);  // After a downgrade.
+  EXPECT_EQ(select_report({{10, {{1, 1}}}, {20}, {-kDaySeconds}}), 0U);
 }
 
-TEST(TruckRegistryTest, AcceptsTheReportsOfASnapshotWhoseSystemClockIsRewoundToo) {
-  for (const ReportSequence old_sequence :
-       {ReportSequence{2, 1, 900'000, 100}, {3, 2, 1000, 5000}}) {
-    TruckRegistry trucks;
-    trucks.record_report("truck", {.sequence = old_sequence});
-    admin::TruckStatus replica_status = trucks.find_truck("truck").trucks.at(0);
-    for (const std::uint64_t time_ms : {1000, 2000})
-      trucks.record_report("truck",
-                           {.backlog_bytes = time_ms, .sequence = {{2, 1, time_ms, 100, 1}}});
-    merge_truck_status(replica_status, trucks.find_truck("truck").trucks.at(0),
-                       replica_status.last_contact_time);
-    EXPECT_EQ(replica_status.report.backlog_bytes, 2000U);
+TEST(TruckRegistryTest, SendAndAStartingAgentHideOnlyANumberedReportThatIsADayOlder) {
+  for (const Report& report : {Report{0, std::nullopt, ""}, Report{0, {{0, 900, true}}}}) {
+    EXPECT_EQ(select_report({{kDaySeconds - 1, {{1, 1}}}, report}), 0U);
+    EXPECT_EQ(select_report({{kDaySeconds + 1, {{1, 1}}}, report}), 1U);
+  }
+}
+
+TEST(TruckRegistryTest, AnUnnumberedReportAdmitsNoDelayedNumberedOne) {
+  TruckRegistry trucks;
+  const auto record_report = [&](std::uint64_t backlog_bytes, std::optional<ReportStamp> stamp) {
+    trucks.record_report("truck",
+                         {.backlog_bytes = backlog_bytes, .agent_version = "1", .stamp = stamp});
+    return trucks.find_truck("truck").trucks.at(0).report.backlog_bytes;
+  };
+  EXPECT_EQ(record_report(1, {{2, 10}}), 1U);
+  trucks.set_clock_offset(10min);
+  EXPECT_EQ(record_report(2, std::nullopt), 2U);
+  trucks.set_clock_offset(0s);
+  EXPECT_EQ(record_report(3, {{2, 9}}), 2U);
+  EXPECT_EQ(trucks.find_highest_stamp("truck"), (ReportStamp{2, 10}));
+  EXPECT_EQ(record_report(4, {{3, 0}}), 4U);
+}
+
+TEST(TruckRegistryTest, AForgedStampHidesNoLaterReport) {
+  TruckRegistry trucks;
+  const ReportStamp stamp{UINT64_MAX, ReportStamp::kMaxTimeMs, true};
+  for (const std::uint64_t backlog_bytes : {1, 2, 3}) {
+    trucks.record_report("truck", {.backlog_bytes = backlog_bytes, .stamp = stamp});
+    EXPECT_EQ(trucks.find_truck("truck").trucks.at(0).report.backlog_bytes, backlog_bytes);
   }
 }
 

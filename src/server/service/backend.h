@@ -32,6 +32,9 @@ class Backend {
                                          ingest::SessionActivity activity) const;
   // Null on a single server, and until a map is known.
   [[nodiscard]] std::shared_ptr<const cluster::Placement> get_placement() const;
+  [[nodiscard]] cluster::ClusterTime estimate_time() const {
+    return cluster_->get_node().estimate_time();
+  }
   // On a single server, no query arrives and none is answered.
   void set_query_handler(cluster::QueryHandler handler);
   void send_query(const std::vector<std::string>& servers, Buffer request,

@@ -1,20 +1,20 @@
 #include "server/service/fleet_service.h"
 
 #include <absl/time/clock.h>
+#include <spdlog/spdlog.h>
 
 namespace haul::server {
 namespace {
 
 constexpr Duration kExpiryInterval = 1min;
-constexpr Duration kClockCheckInterval = 1s;
+constexpr Duration kClockCheckInterval = 200ms;
 // A clock that is far ahead expires requests, and no peer restores those of a single server. So it
 // only hides them, unless its table is larger than this.
 constexpr std::size_t kMaxRetainedTableSize = fleet::kMaxDocumentTableSize / 4;
 
-fleet::OrderService::ClockReading read_order_clock(const ClusterClock& clock) {
-  return {.time = absl::FromUnixMillis(clock.read_time_ms()),
-          .lower_median = absl::FromUnixMillis(clock.read_lower_median_ms()),
-          .upper_median = absl::FromUnixMillis(clock.read_upper_median_ms())};
+fleet::OrderService::ClockReading read_order_clock(const Backend& backend) {
+  const cluster::ClusterTime time = backend.estimate_time();
+  return {absl::Now() + absl::Seconds(time.offset_seconds), time.has_majority};
 }
 
 }  // namespace
@@ -36,31 +36,34 @@ FleetService::FleetService(runtime::EventLoop& loop, Backend& backend,
       access_(server_name_, documents_.get_store(), documents_.get_replicator(), random_,
               hooks_.handle_access_change),
       orders_(documents_.get_store().get_table(), documents_.get_replicator(), random_,
-              [this] { return read_order_clock(trucks_.get_clock()); }),
-      clock_service_(loop, peers_, trucks_.get_clock()),
-      listings_(loop, data_directory / "listings", peers_, trucks_.get_clock()),
+              [this] { return read_order_clock(backend_); }),
+      listings_(loop, data_directory / "listings", peers_, trucks_),
       reports_(loop, data_directory / "trucks", peers_, trucks_, orders_),
       refill_(peers_, trucks_, listings_, [this] { reports_.start_snapshot(); }),
       view_(trucks_, order_index_, hooks_.collect_status, peers_),
       placement_task_(loop.add_task(*this)),
       access_task_(loop.add_task(access_)),
       order_gate_task_(loop.add_task(order_gate_)),
-      expiry_timer_(loop.add_timer(kClockCheckInterval, [this](TimePoint) { expire_orders(); })) {
-  const tls::UnixTime now = read_expiry_time();
-  expire_orders();
+      clock_timer_(loop.add_timer(kClockCheckInterval, [this](TimePoint) { update_clock(); })) {
   for (const fleet::DocumentPtr& document : documents_.get_store().get_table().list_documents("")) {
-    order_index_.update_document(*document, now);
+    order_index_.update_document(*document, trucks_.read_time_ms() / 1000);
   }
+  update_clock();
   backend_.set_query_handler(std::bind_front(&FleetService::answer_query, this));
   update_peers();
 }
 
-tls::UnixTime FleetService::read_cluster_time() {
-  return trucks_.get_clock().read_time_ms() / 1000;
-}
-
-tls::UnixTime FleetService::read_expiry_time() {
-  return trucks_.get_clock().read_lower_median_ms() / 1000;
+void FleetService::update_clock() {
+  const cluster::ClusterTime time = backend_.estimate_time();
+  trucks_.set_clock_offset(std::chrono::seconds(time.offset_seconds));
+  const bool is_wrong = time.has_majority && time.offset_seconds != 0;
+  if (!std::exchange(has_logged_clock_offset_, is_wrong) && is_wrong) {
+    spdlog::warn("the system clock differs from the cluster's median by offset_seconds={}",
+                 -time.offset_seconds);
+  }
+  if (time.has_majority) return expire_orders(time.unix_seconds);
+  order_index_.suspend_requests();
+  last_expiry_time_ = 0;
 }
 
 void FleetService::process(TimePoint /*now*/) {
@@ -109,11 +112,7 @@ bool FleetService::has_replica_majority(const std::set<std::string>& servers) co
 void FleetService::update_peers() {
   placement_ = backend_.get_placement();
   if (const auto names = list_peers()) {
-    const std::set<std::string> drained_servers = list_drained_servers();
-    std::vector<std::string> voters = *names;
-    std::erase_if(voters, [&](const std::string& name) { return drained_servers.contains(name); });
-    clock_service_.update_peers(voters);
-    documents_.get_replicator().set_peers(*names, drained_servers);
+    documents_.get_replicator().set_peers(*names, list_drained_servers());
     access_.set_peers(*names);
     refill_.start_passes();
   }
@@ -130,8 +129,8 @@ void FleetService::answer_query(Bytes request, QueryResponder respond) {
   } else if (auto* listing_query = std::get_if<ListingQuery>(&*query)) {
     listings_.answer_query(std::move(*listing_query), std::move(respond));
   } else if (auto* update = std::get_if<TruckUpdate>(&*query)) {
-    trucks_.merge_trucks(std::move(update->trucks), read_cluster_time());
-    respond(encode_tagged(TruckUpdateReply{absl::ToUnixMillis(absl::Now())}));
+    trucks_.merge_trucks(std::move(update->trucks), trucks_.read_time_ms() / 1000);
+    respond({});
   } else {
     view_.answer_query(*query, std::move(respond));
   }
@@ -146,21 +145,18 @@ void FleetService::handle_document_change(const fleet::Document& document) {
 }
 
 void FleetService::publish_document(const fleet::Document& document) {
-  if (const auto truck = order_index_.update_document(document, read_expiry_time())) {
+  if (const auto truck = order_index_.update_document(document, trucks_.read_time_ms() / 1000)) {
     hooks_.handle_order_change(*truck);
   }
 }
 
 // Once a minute, and after a step of the cluster's clock.
-void FleetService::expire_orders() {
-  const tls::UnixTime now = read_expiry_time();
+void FleetService::expire_orders(tls::UnixTime now) {
   if (std::abs(now - last_expiry_time_) < kExpiryInterval / 1s) return;
   last_expiry_time_ = now;
   fleet::DocumentStore& store = documents_.get_store();
-  // A member first measures its peers' clocks.
-  const bool is_retained = backend_.is_single()
-                               ? store.get_table().get_size() <= kMaxRetainedTableSize
-                               : runtime::read_clock() - start_time_ < kExpiryInterval / 2;
+  const bool is_retained =
+      backend_.is_single() && store.get_table().get_size() <= kMaxRetainedTableSize;
   store.expire_documents(is_retained ? 0 : now);
   for (const std::string& truck : order_index_.expire_requests(store.get_table(), now))
     hooks_.handle_order_change(truck);

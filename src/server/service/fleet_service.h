@@ -3,7 +3,6 @@
 
 #include "server/fleet/order_gate.h"
 #include "server/service/backend.h"
-#include "server/service/clock_service.h"
 #include "server/service/document_service.h"
 #include "server/service/fleet_view.h"
 #include "server/service/listing_service.h"
@@ -52,22 +51,20 @@ class FleetService final : private Task {
   // Also those that an operator has declared lost.
   [[nodiscard]] std::set<std::string> list_drained_servers() const;
   [[nodiscard]] bool has_replica_majority(const std::set<std::string>& servers) const;
-  tls::UnixTime read_cluster_time();
-  // Decides whether a request has expired.
-  tls::UnixTime read_expiry_time();
+  void update_clock();
   void update_peers();
   void answer_query(Bytes request, QueryResponder respond);
   void handle_document_change(const fleet::Document& document);
   void publish_document(const fleet::Document& document);
-  void expire_orders();
+  void expire_orders(tls::UnixTime now);
 
   Backend& backend_;
   std::string server_name_;
   Hooks hooks_;
   Peers peers_;
   std::shared_ptr<const cluster::Placement> placement_;  // As of the last update_peers().
-  const TimePoint start_time_ = runtime::read_clock();
-  tls::UnixTime last_expiry_time_ = 0;
+  tls::UnixTime last_expiry_time_ = 0;  // 0 while no majority of the clocks agrees.
+  bool has_logged_clock_offset_ = false;
   SecureRandom random_;
   TruckRegistry trucks_;
   fleet::OrderIndex order_index_;
@@ -75,7 +72,6 @@ class FleetService final : private Task {
   fleet::OrderGate order_gate_;
   fleet::AccessControl access_;
   fleet::OrderService orders_;
-  ClockService clock_service_;
   ListingService listings_;
   ReportService reports_;
   RefillService refill_;
@@ -83,7 +79,7 @@ class FleetService final : private Task {
   runtime::EventLoop::Registration placement_task_;
   runtime::EventLoop::Registration access_task_;
   runtime::EventLoop::Registration order_gate_task_;
-  runtime::EventLoop::Registration expiry_timer_;
+  runtime::EventLoop::Registration clock_timer_;
 };
 
 }  // namespace haul::server

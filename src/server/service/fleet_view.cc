@@ -20,47 +20,18 @@ admin::ServerSummary summarize_status(const admin::ServerStatus& status) {
 }
 
 admin::TruckPage read_page(const TruckRegistry& trucks, const TrucksQuery& query) {
-  admin::TruckPage page =
-      query.truck ? trucks.find_truck(*query.truck) : trucks.list_trucks(query.after, query.limit);
-  page.server_time = tls::read_system_clock().seconds;
-  return page;
-}
-
-// This server's clock may be the wrong one. Its page is the first, and breaks a tie.
-tls::UnixTime compute_median_time(const std::vector<admin::TruckPage>& pages) {
-  std::vector<tls::UnixTime> times;
-  for (const admin::TruckPage& page : pages) {
-    if (page.server_time) times.push_back(*page.server_time);
-  }
-  return select_median_time(std::move(times));
-}
-
-// Only a server whose clock is far ahead has the reports that it has dated, since its peers refuse
-// them. Its entries from other servers are not in the future, and stay as they are.
-void correct_future_times(admin::TruckPage& page, tls::UnixTime now) {
-  constexpr tls::UnixTime kToleranceSeconds = 60;
-  if (!page.server_time || !is_far_ahead(*page.server_time, now)) return;
-  const auto correct_time = [&](std::int64_t& time, std::int64_t units_per_second) {
-    if (time / units_per_second > now + kToleranceSeconds)
-      time -= (*page.server_time - now) * units_per_second;
-  };
-  for (admin::TruckStatus& truck : page.trucks) {
-    correct_time(truck.last_contact_time, 1);
-    correct_time(truck.report_time_ms, 1000);
-    correct_time(truck.handshake_time_ms, 1000);
-  }
+  return query.truck ? trucks.find_truck(*query.truck)
+                     : trucks.list_trucks(query.after, query.limit);
 }
 
 // Ends where the first of the pages ends, because that server may know more trucks after it.
-admin::TruckPage merge_pages(std::vector<admin::TruckPage> pages) {
+admin::TruckPage merge_pages(std::vector<admin::TruckPage> pages, tls::UnixTime now) {
   admin::TruckPage result;
   for (const admin::TruckPage& page : pages) {
     if (page.next && (!result.next || *page.next < *result.next)) result.next = page.next;
   }
-  const tls::UnixTime now = compute_median_time(pages);
   std::map<std::string, admin::TruckStatus> trucks;
   for (admin::TruckPage& page : pages) {
-    correct_future_times(page, now);
     for (admin::TruckStatus& truck : page.trucks) {
       if (result.next && truck.name > *result.next) break;
       admin::TruckStatus& merged = trucks[truck.name];
@@ -126,7 +97,7 @@ void FleetView::list_trucks(const admin::TrucksRequest& request,
         result.unreachable_servers.push_back(server);
       }
     }
-    result.page = annotate_page(merge_pages(std::move(pages)));
+    result.page = annotate_page(merge_pages(std::move(pages), trucks_.read_time_ms() / 1000));
     result.is_complete =
         names && (silent_servers.size() < 2 || !peers_.has_replica_majority(silent_servers));
     callback(std::move(result));

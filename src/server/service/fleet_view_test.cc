@@ -103,30 +103,17 @@ TEST_F(FleetViewTest, AReportFromTheFutureAtAnotherServerHidesNoLaterOne) {
   }
 }
 
-TEST_F(FleetViewTest, AReportAtAServerWhoseClockIsStillAheadIsOrderedByItsTrueTime) {
-  const tls::UnixTime now = tls::read_system_clock().seconds;
-  const auto make_report = [](tls::UnixTime time, std::uint64_t backlog_bytes) {
-    return admin::TruckStatus{"truck", time, 1000 * time, 0, {.backlog_bytes = backlog_bytes}};
-  };
-  const admin::TruckPage page{.trucks = {make_report(now + 7200 - 100, 2)},
-                              .server_time = now + 7200};
-  const auto send_query = [&](const auto& /*servers*/, const Buffer& /*request*/,
-                              const auto& callback) {
-    callback({{"fast", SharedBytes::take(encode_tagged(page))}});
-  };
-  const FleetView view(registries_["a"], orders_, {},
-                       {[] { return std::vector<std::string>{"fast"}; }, send_query});
-  const auto read_backlog = [&] {
-    std::uint64_t backlog_bytes = 0;
-    view.list_trucks({}, [&](const admin::FleetPage& result) {
-      backlog_bytes = result.page.trucks.at(0).report.backlog_bytes;
-    });
-    return backlog_bytes;
-  };
-  registries_["a"].merge_trucks({make_report(now - 200, 1)}, now);
-  EXPECT_EQ(read_backlog(), 2U);
-  registries_["a"].merge_trucks({make_report(now, 3)}, now);
-  EXPECT_EQ(read_backlog(), 3U);
+TEST_F(FleetViewTest, OrdersNumberedReportsWhateverTheServersClocksSay) {
+  registries_["a"].set_clock_offset(2h);
+  registries_["b"].set_clock_offset(10min);
+  std::uint64_t session_number = 0;
+  for (const char* server : {"b", "a", "c", "a", "b", "c"}) {
+    ++session_number;
+    registries_[server].record_report(
+        "truck", {.backlog_bytes = session_number, .stamp = {{session_number}}});
+    EXPECT_EQ(list_all("a", {"b", "c"}).at(0).report.backlog_bytes, session_number);
+    EXPECT_EQ(list_all("c", {"a", "b"}).at(0).report.backlog_bytes, session_number);
+  }
 }
 
 TEST_F(FleetViewTest, ReportsASilentServer) {

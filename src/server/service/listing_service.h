@@ -5,7 +5,7 @@
 #include <set>
 
 #include "os/runtime/worker_pool.h"
-#include "server/fleet/cluster_clock.h"
+#include "server/fleet/truck_registry.h"
 #include "server/service/peer_query.h"
 
 namespace haul::server {
@@ -16,8 +16,8 @@ class ListingService {
   using ListingCallback = std::function<void(Expected<fleet::StoredListing>)>;
 
   ListingService(runtime::EventLoop& loop, std::filesystem::path directory, Peers peers,
-                 const ClusterClock& clock)
-      : loop_(loop), directory_(std::move(directory)), peers_(std::move(peers)), clock_(clock) {}
+                 TruckRegistry& trucks)
+      : loop_(loop), directory_(std::move(directory)), peers_(std::move(peers)), trucks_(trucks) {}
 
   // Thread-safe. As upload::ServerHooks::accept_document.
   bool accept_document(const std::string& truck, upload::TruckDocument document);
@@ -33,13 +33,13 @@ class ListingService {
   bool start_save(fleet::StoredListing listing);
   // These two run on the worker. A listing that cannot be read has the time 0.
   [[nodiscard]] fleet::StoredListing load_header(const std::string& truck) const;
-  void save_listing(const fleet::StoredListing& listing);
+  void merge_listing(fleet::StoredListing listing, bool is_arrival);
   void start_load(const std::string& truck, ListingCallback callback);
 
   runtime::EventLoop& loop_;
   std::filesystem::path directory_;
   Peers peers_;
-  const ClusterClock& clock_;
+  TruckRegistry& trucks_;
   std::mutex mutex_;  // For the next two.
   std::size_t unsaved_bytes_ = 0;
   std::multiset<std::string> unsaved_trucks_;

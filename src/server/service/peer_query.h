@@ -30,25 +30,20 @@ struct DocumentQuery {
   HAUL_FIELDS(request)
 };
 
-// The recipient merges the trucks into its registry. Answered with TruckUpdateReply.
+// The recipient merges the trucks into its registry.
 struct TruckUpdate {
   std::vector<admin::TruckStatus> trucks;
   HAUL_FIELDS(trucks)
 };
 
-struct TruckUpdateReply {
-  std::int64_t system_time_ms = 0;  // Since 1970; 0 from release 0.2.0.
-  HAUL_FIELDS(system_time_ms)
-};
-
-// With a report time, the recipient stores `listing`. Otherwise it answers with the
-// fleet::StoredListing of that truck.
+// With a report time and no comparison, the recipient stores `listing`. Otherwise it answers with
+// the fleet::StoredListing of that truck.
 struct ListingQuery {
   fleet::StoredListing listing;
-  // If set, the answer has no report time unless the recipient can read a listing that is newer
-  // than one with this time and the sequence of `listing`.
-  std::optional<std::int64_t> known_time_ms;
-  HAUL_FIELDS(listing, known_time_ms)
+  // `listing` is the sender's without its frame. The answer has no report time unless the recipient
+  // can read one that supersedes it.
+  bool is_comparison = false;
+  HAUL_FIELDS(listing, is_comparison)
 };
 
 using PeerQuery = std::variant<SummaryQuery, TrucksQuery, DocumentQuery, TruckUpdate, ListingQuery,

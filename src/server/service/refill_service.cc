@@ -69,7 +69,7 @@ void RefillService::merge_page(Pass& pass, admin::TruckPage page) {
     return peers_.list_replicas(truck.name).size() == cluster::kReplicaCount;
   });
   for (const admin::TruckStatus& truck : page.trucks) pass.unlisted_trucks.push_back(truck.name);
-  trucks_.merge_trucks(std::move(page.trucks), trucks_.get_clock().read_time_ms() / 1000);
+  trucks_.merge_trucks(std::move(page.trucks), trucks_.read_time_ms() / 1000);
 }
 
 }  // namespace haul::server

@@ -52,7 +52,7 @@ upload::ServerHooks Shard::make_hooks(const Environment& environment) {
           std::bind_front(&fleet::OrderIndex::list_documents, &fleet.get_order_index()),
       .accept_document = std::bind_front(&ListingService::accept_document, &fleet.get_listings()),
       .handle_truck_report = std::bind_front(&TruckRegistry::record_report, &trucks),
-      .read_time_ms = std::bind_front(&ClusterClock::read_time_ms, &trucks.get_clock()),
+      .find_highest_stamp = std::bind_front(&TruckRegistry::find_highest_stamp, &trucks),
       .flush_inputs = [this](TimePoint now) { ingest_.process_inputs(now); },
       .handle_session_error = std::bind_front(&Shard::log_session_error, this)};
 }

@@ -228,25 +228,6 @@ class SpoolAgent final : public Agent {
  private:
   [[nodiscard]] const TruckState& get_truck_state() const { return store_->get_state().truck; }
 
-  [[nodiscard]] std::string get_previous_boot_id() const {
-    const TruckState& truck = get_truck_state();
-    return truck.boot_id == environment_.boot_id ? truck.previous_boot_id : truck.boot_id;
-  }
-
-  [[nodiscard]] std::optional<upload::ReportSequence> make_report_sequence() {
-    if (environment_.boot_id.empty()) return std::nullopt;
-    // Each change causes a report, so it follows only forward steps and suspensions. After a
-    // backward step, a delayed report would otherwise equal one from after a return to a snapshot.
-    const Duration boot_date = environment_.read_system_time() - context_.now.time_since_epoch();
-    if (boot_date - reported_boot_date_ >= kMinClockStepSize) reported_boot_date_ = boot_date;
-    const auto compute_hash = [](const std::string& boot_id) {
-      return load_big_endian<std::uint32_t>(compute_sha256(to_bytes(boot_id)).data());
-    };
-    return {{.boot_hash = compute_hash(environment_.boot_id),
-             .previous_boot_hash = compute_hash(get_previous_boot_id()),
-             .boot_unix_seconds = reported_boot_date_ / 1s}};
-  }
-
   ClockReading read_clocks() {
     const TimePoint now = context_.now;
     const Duration suspended_time =
@@ -305,7 +286,7 @@ class SpoolAgent final : public Agent {
     }
     upload::TruckReport report = build_report(status, context_, *pipeline_, sent_bytes_);
     report.fallbacks = upload::report_fallbacks(environment_.driver.get_endpoint(), {});
-    report.sequence = make_report_sequence();
+    report.stamp = control_.get_base_stamp();
     policy_clients.set_truck_report(report);
     control_.send_updates(report, unix_seconds);
     update_policies();
@@ -372,7 +353,6 @@ class SpoolAgent final : public Agent {
     learn_from_server();
     truck.time_lower_bound = clock_.get_lower_bound(context_.now);
     update_billing_time();
-    truck.previous_boot_id = get_previous_boot_id();
     truck.boot_id = environment_.boot_id;
     truck.boot_date_ns = clock_.get_boot_date().value().count();
     truck.confirmed_boot_unix_seconds = clock_.get_confirmed_boot_time();
@@ -396,7 +376,6 @@ class SpoolAgent final : public Agent {
   LinkLog link_log_;
   LinkStatistics link_statistics_;
   TimePoint run_time_origin_;
-  Duration reported_boot_date_{};
   TimePoint next_report_time_;
   TimePoint last_save_time_;
   std::map<std::string, std::uint64_t> sent_bytes_;  // By link, in this run.

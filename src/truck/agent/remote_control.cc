@@ -201,7 +201,8 @@ void RemoteControl::handle_connection() {
   store_slow_route();
   upload::Subscribe subscribe{
       {{DocumentKind::kRequests, context_.requests.get_state().list_version},
-       {DocumentKind::kListingOrder, lister_.get_order_version()}}};
+       {DocumentKind::kListingOrder, lister_.get_order_version()}},
+      /*accepts_stamps=*/true};
   for (const control::SettingsSlot& slot : trial_.get_slots()) {
     subscribe.held.push_back({slot.kind, slot.latest.version});
   }
@@ -209,15 +210,35 @@ void RemoteControl::handle_connection() {
   channel_->send_message(upload::Heartbeat{});  // Its answer is immediate.
   assembler_ = {};
   has_all_documents_ = false;
-  reports_.handle_connection();
-  reservation_count_ = 0;
+  reports_.repeat_report();
+  last_handle_ = reservation_count_ = 0;
   reservation_time_ = activity_time_ = context_.now;
+  stamper_.handle_connection(context_.now);
+  request_session_number();
+}
+
+void RemoteControl::request_session_number() {
+  if (const std::optional<std::uint64_t> known_number = stamper_.poll_request(context_.now)) {
+    session_handle_ = ++last_handle_;
+    channel_->send_message(upload::ReserveOrdinal{.handle = session_handle_,
+                                                  .name = std::string(upload::kSessionName),
+                                                  .known_session_number = *known_number});
+  }
+}
+
+void RemoteControl::repeat_updates() {
+  reports_.repeat_report();
+  lister_.repeat_listing();
 }
 
 Expected<> RemoteControl::handle_message(const upload::ServerMessage& message) {
   if (const auto* reply = std::get_if<upload::UploadReply>(&message)) handle_reservation(*reply);
   if (const auto* receipt = std::get_if<upload::DocumentReceived>(&message)) {
     lister_.handle_receipt(receipt->document.version);
+  }
+  if (const auto* highest = std::get_if<upload::HighestStamp>(&message);
+      highest != nullptr && stamper_.handle_highest_stamp(context_.now, highest->stamp)) {
+    repeat_updates();
   }
   const auto* part = std::get_if<upload::DocumentPart>(&message);
   if (part == nullptr) return {};
@@ -239,9 +260,14 @@ Expected<> RemoteControl::handle_message(const upload::ServerMessage& message) {
 }
 
 void RemoteControl::handle_reservation(const upload::UploadReply& reply) {
-  reservation_time_ = context_.now + kReservationBackoff.get_delay(reservation_count_ - 1);
-  if (const auto* reserved = std::get_if<upload::Reserved>(&reply)) {
-    context_.instances.set_epoch(reserved->ordinal.get_epoch());
+  const auto* reserved = std::get_if<upload::Reserved>(&reply);
+  if (get_handle(reply) != session_handle_) {
+    reservation_time_ = context_.now + kReservationBackoff.get_delay(reservation_count_ - 1);
+    if (reserved != nullptr) context_.instances.set_epoch(reserved->ordinal.get_epoch());
+  } else if (reserved == nullptr) {
+    stamper_.handle_refusal(context_.now);
+  } else if (stamper_.handle_grant(context_.now, reserved->ordinal.value)) {
+    repeat_updates();
   }
 }
 
@@ -312,24 +338,24 @@ void RemoteControl::send_updates(const upload::TruckReport& report, std::int64_t
   // An idle agent reserves its epoch too, so that a later outage of replicas does not stop it.
   if (context_.instances.should_reserve_epoch() && !is_uploading && now >= reservation_time_) {
     reservation_time_ = kNever;
+    ++reservation_count_;
     channel_->send_message(
-        upload::ReserveOrdinal{++reservation_count_, context_.instances.get_recorded_epoch()});
+        upload::ReserveOrdinal{++last_handle_, context_.instances.get_recorded_epoch()});
   }
-  if (!pipeline_->has_scanned_spool()) return;
+  request_session_number();
+  if (!pipeline_->has_scanned_spool() || stamper_.is_waiting(now)) return;
   const bool is_metered = channel_->get_cost() != control::LinkCost::kUnmetered;
-  std::optional<upload::ReportSequence> sequence = report.sequence;
-  if (sequence) sequence->monotonic_ms = now.time_since_epoch() / 1ms;
   if (reports_.poll_report(now, report, is_metered, is_uploading,
                            context_.config.has_udp_headers)) {
     upload::TruckReport sent_report = report;
-    sent_report.sequence = sequence;
+    sent_report.stamp = stamper_.get_stamp(now);
     channel_->send_message(std::move(sent_report));
   }
   if (channel_->get_cost() == control::LinkCost::kOverQuota) return;
   if (auto listing = lister_.poll_listing(
           now, pipeline_->get_walker(), pipeline_->get_summary().hash, is_metered,
           static_cast<std::uint64_t>(unix_seconds), context_.config.has_udp_headers)) {
-    listing->sequence = sequence;
+    listing->stamp = stamper_.get_stamp(now);
     for (const upload::DocumentPart& part : split_document(*listing)) channel_->send_message(part);
   }
 }

@@ -5,6 +5,7 @@
 #include "truck/agent/pipeline.h"
 #include "truck/control/channel.h"
 #include "truck/control/report_schedule.h"
+#include "truck/control/report_stamper.h"
 #include "truck/control/spool_lister.h"
 
 namespace haul::agent {
@@ -38,6 +39,10 @@ class RemoteControl final : public Task {
     return channel_ && channel_->get_connection() != nullptr ? &*channel_ : nullptr;
   }
   [[nodiscard]] std::vector<upload::DocumentReport> list_documents() const;
+  // For TruckReport::stamp. A single run without a channel has none.
+  [[nodiscard]] std::optional<upload::ReportStamp> get_base_stamp() const {
+    return channel_ ? std::optional(stamper_.get_base_stamp()) : std::nullopt;
+  }
   // For AgentConfig::runs_once: no exchange with a server is under way.
   [[nodiscard]] bool is_idle() const;
 
@@ -52,6 +57,8 @@ class RemoteControl final : public Task {
   void handle_connection();
   Expected<> handle_message(const upload::ServerMessage& message);
   void handle_reservation(const upload::UploadReply& reply);
+  void request_session_number();
+  void repeat_updates();
   void check_first_subscription();
   void update_permissions();
   // Returns true if the truck has a new name, and forgets the orders for the previous one.
@@ -71,10 +78,13 @@ class RemoteControl final : public Task {
   control::SettingsTrial trial_;
   control::SpoolLister lister_;
   control::ReportSchedule reports_;
+  control::ReportStamper stamper_;
   upload::DocumentAssembler assembler_;
   std::map<std::string, Allowance> allowances_;  // By link.
-  std::uint32_t reservation_count_ = 0;          // On this connection.
-  TimePoint reservation_time_;                   // Of the next one.
+  upload::Handle last_handle_ = 0;
+  upload::Handle session_handle_ = 0;    // Of the last request for a session number.
+  std::uint32_t reservation_count_ = 0;  // Of an epoch, on this connection.
+  TimePoint reservation_time_;           // Of the next one.
   TimePoint activity_time_;
   bool has_all_documents_ = false;  // That the server had when this connection began.
   bool was_over_quota_ = false;     // The connection before the last change of the settings.

@@ -9,8 +9,8 @@ namespace haul::control {
 // Performs no I/O and reads no clock.
 class ReportSchedule {
  public:
-  // The server may lack every earlier report.
-  void handle_connection() { last_report_.reset(); }
+  // The server may lack every earlier report, or not show it.
+  void repeat_report() { last_report_.reset(); }
   // Returns true if the caller must send `report`. A change of a document, a request or a quota's
   // state is due at once. Other reports are left to the upload connections while `is_uploading`.
   bool poll_report(TimePoint now, const upload::TruckReport& report, bool is_metered,

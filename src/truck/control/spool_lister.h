@@ -19,6 +19,8 @@ class SpoolLister {
 
   void handle_order(std::uint64_t version);
   void handle_receipt(std::uint64_t version);
+  // The servers may not show the last listing, so it is repeated like a change of the spool.
+  void repeat_listing() { spool_hash_.reset(); }
   // Returns the listing if it is due. `hash` is SpoolSummary::hash, and `version` is not 0.
   std::optional<upload::TruckDocument> poll_listing(TimePoint now, const SpoolWalker& walker,
                                                     std::uint64_t hash, bool is_metered,
@@ -33,7 +35,7 @@ class SpoolLister {
   std::uint32_t unconfirmed_count_ = 0;
   TimePoint change_time_;  // No change is sent before it.
   TimePoint resend_time_;
-  std::uint64_t spool_hash_ = 0;  // At the last listing.
+  std::optional<std::uint64_t> spool_hash_;  // At the last listing.
   UpdateLimiter limiter_;
 };
 

@@ -68,7 +68,7 @@ void ReportSender::send_report(TimePoint now, PoolId pool_id, Connection* connec
     return;
   }
   TruckReport report = build_report();
-  if (report.sequence) report.sequence->monotonic_ms = now.time_since_epoch() / 1ms;
+  if (report.stamp) report.stamp->time_ms += now.time_since_epoch() / 1ms;
   connection->queue_message(std::move(report));
   reported_pool_id_ = pool_id;
   is_stale_ = false;

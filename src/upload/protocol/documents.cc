@@ -59,12 +59,12 @@ std::vector<DocumentPart> split_document(const TruckDocument& document) {
         Bytes(document.content).subspan(offset, std::min(size - offset, kMaxDocumentPartSize));
     parts.push_back({document.id, size, offset, {bytes.begin(), bytes.end()}});
   }
-  parts.front().sequence = document.sequence;
+  parts.front().stamp = document.stamp;
   return parts;
 }
 
 Expected<std::optional<TruckDocument>> DocumentAssembler::add_part(const DocumentPart& part) {
-  if (part.offset == 0) document_ = {part.document, {}, part.sequence};
+  if (part.offset == 0) document_ = {part.document, {}, part.stamp};
   Buffer& content = document_.content;
   if (part.document != document_.id || part.offset != content.size() ||
       part.size > kMaxTruckDocumentSize || part.offset + part.bytes.size() > part.size) {

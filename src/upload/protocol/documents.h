@@ -7,9 +7,9 @@
 #include <string>
 #include <vector>
 
-#include "base/codec.h"
 #include "base/error.h"
-#include "upload/protocol/report_sequence.h"
+#include "base/tagged_codec.h"
+#include "upload/protocol/report_stamp.h"
 
 namespace haul::upload {
 
@@ -43,7 +43,8 @@ struct DocumentVersion {
 // truck holds, now and after each change.
 struct Subscribe {
   std::vector<DocumentVersion> held;
-  HAUL_FIELDS(held)
+  bool accepts_stamps = false;  // The server may send HighestStamp.
+  HAUL_FIELDS(held, accepts_stamps)
 };
 
 // The parts of a document follow each other on one connection. An empty document has one.
@@ -52,8 +53,9 @@ struct DocumentPart {
   std::uint64_t size = 0;
   std::uint64_t offset = 0;
   Buffer bytes;
-  std::optional<ReportSequence> sequence;  // Only at offset 0.
-  HAUL_FIELDS(document, size, offset, bytes, sequence)
+  ReservedField sequence;
+  std::optional<ReportStamp> stamp;  // Only at offset 0.
+  HAUL_FIELDS(document, size, offset, bytes, sequence, stamp)
 };
 
 // The server has accepted a document from the truck, which otherwise sends it again later.
@@ -65,7 +67,7 @@ struct DocumentReceived {
 struct TruckDocument {
   DocumentVersion id;
   Buffer content;
-  std::optional<ReportSequence> sequence;  // Only of a listing.
+  std::optional<ReportStamp> stamp;  // Only of a listing.
   bool operator==(const TruckDocument&) const = default;
 };
 

@@ -22,9 +22,10 @@ inline constexpr int kWriterShardShift = 56;
 // Takes a WriterId of its own, which ends with ReservedReply or FailedReply.
 struct ReserveRequest {
   std::string truck;
-  std::string name;                  // Empty for an epoch.
-  std::uint64_t recorded_epoch = 0;  // The reserved epoch is higher.
-  upload::VersionId upload_id{};     // For ReservedReply::stored_size.
+  std::string name;                        // Empty for an epoch.
+  std::uint64_t recorded_epoch = 0;        // The reserved epoch is higher.
+  upload::VersionId upload_id{};           // For ReservedReply::stored_size.
+  std::uint64_t known_session_number = 0;  // For upload::kSessionName: the ordinal is higher.
 };
 
 // Several writers of one version may overlap. The request may wait for admission.

@@ -58,7 +58,8 @@ struct ReserveOrdinal {
   Handle handle = 0;
   std::uint64_t recorded_epoch = 0;
   std::string name;
-  HAUL_FIELDS(handle, recorded_epoch, name)
+  std::uint64_t known_session_number = 0;  // For kSessionName: the ordinal is higher.
+  HAUL_FIELDS(handle, recorded_epoch, name, known_session_number)
 };
 
 // Opens `handle` unless it is open, and attaches this connection to it. The server seals nothing
@@ -267,9 +268,16 @@ struct Checked {
   HAUL_FIELDS(handle, checked_size)
 };
 
-using ServerMessage = std::variant<SessionClose, Welcome, PreferredServers, Progress, RecordFailure,
-                                   Receipt, Rejected, UploadReply, OpenCredit, Data, StreamReport,
-                                   DocumentPart, DocumentReceived, Checked, UnknownAlternative>;
+// The highest of the truck's reports and listings, if this connection has not carried it.
+struct HighestStamp {
+  ReportStamp stamp;
+  HAUL_FIELDS(stamp)
+};
+
+using ServerMessage =
+    std::variant<SessionClose, Welcome, PreferredServers, Progress, RecordFailure, Receipt,
+                 Rejected, UploadReply, OpenCredit, Data, StreamReport, DocumentPart,
+                 DocumentReceived, Checked, HighestStamp, UnknownAlternative>;
 
 Expected<> validate_upload_name(const std::string& name);
 Expected<> validate_truck_report(const TruckReport& report);

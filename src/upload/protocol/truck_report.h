@@ -80,12 +80,13 @@ struct TruckReport {
   std::vector<DocumentReport> documents;
   std::vector<RequestReport> requests;  // At most kMaxOpenRequestCount.
   std::int64_t last_drop_unix_seconds = 0;
-  std::optional<ReportSequence> sequence;  // Its time is set when the report is sent.
+  ReservedField sequence;
+  std::optional<ReportStamp> stamp;  // The monotonic time is added to it when the report is sent.
 
   HAUL_FIELDS(backlog_file_count, backlog_bytes, spool_used_bytes, spool_capacity_bytes, links,
               fallbacks, dropped_file_count, dropped_bytes, agent_version, oldest_file_name,
               oldest_file_unix_seconds, last_error, last_error_unix_seconds, documents, requests,
-              last_drop_unix_seconds, sequence)
+              last_drop_unix_seconds, sequence, stamp)
   bool operator==(const TruckReport&) const = default;
 };
 

@@ -5,7 +5,17 @@ namespace haul::upload {
 void DocumentExchange::handle_subscription(const Subscribe& subscription) {
   held_versions_.clear();
   for (const auto& [kind, version] : subscription.held) held_versions_[kind] = version;
+  accepts_stamps_ = subscription.accepts_stamps;
   mark_changed();
+}
+
+void DocumentExchange::compare_stamp(const std::optional<ReportStamp>& stamp, Buffer& output) {
+  if (!accepts_stamps_ || !hooks_.find_highest_stamp) return;
+  if (stamp) carried_stamp_ = std::max(carried_stamp_, *stamp);
+  const ReportStamp highest_stamp = hooks_.find_highest_stamp(truck_);
+  if (highest_stamp <= carried_stamp_) return;
+  carried_stamp_ = highest_stamp;
+  append_frame(output, ServerMessage(HighestStamp{highest_stamp}));
 }
 
 void DocumentExchange::send_documents(Buffer& output) {
@@ -22,6 +32,7 @@ void DocumentExchange::send_documents(Buffer& output) {
 
 Expected<> DocumentExchange::handle_part(const DocumentPart& part, std::size_t max_buffered_bytes,
                                          Buffer& output) {
+  if (part.stamp) carried_stamp_ = std::max(carried_stamp_, *part.stamp);
   is_discarding_ = (is_discarding_ && part.offset > 0) ||
                    (part.size > part.bytes.size() && buffered_bytes_ >= max_buffered_bytes);
   buffered_bytes_ -= assembler_.get_buffered_size();

@@ -18,6 +18,8 @@ class DocumentExchange {
   ~DocumentExchange() { buffered_bytes_ -= assembler_.get_buffered_size(); }
 
   void handle_subscription(const Subscribe& subscription);
+  // Call it for each report and heartbeat. Tells the truck of a stamp that may hide its reports.
+  void compare_stamp(const std::optional<ReportStamp>& stamp, Buffer& output);
   void mark_changed() { is_changed_ = true; }
   // After either of those calls, appends the frames of each document that the truck lacks.
   void send_documents(Buffer& output);
@@ -30,6 +32,8 @@ class DocumentExchange {
   std::size_t& buffered_bytes_;
   std::map<DocumentKind, std::uint64_t> held_versions_;
   DocumentAssembler assembler_;
+  ReportStamp carried_stamp_;  // The highest on this connection, in either direction.
+  bool accepts_stamps_ = false;
   bool is_changed_ = false;
   bool is_discarding_ = false;
 };

@@ -67,8 +67,8 @@ struct ServerHooks {
   std::function<bool(const std::string& truck, TruckDocument document)> accept_document;
   // A truck sends one at the start of each session; one session yields at most one a second.
   std::function<void(const std::string& truck, const TruckReport& report)> handle_truck_report;
-  // Since 1970. It dates the sequences of reports and listings.
-  std::function<std::int64_t()> read_time_ms;
+  // The highest of the reports and listings of a truck.
+  std::function<ReportStamp(const std::string& truck)> find_highest_stamp;
   // A session has passed on what it has read, which is still in the cache. Unlike the other hooks,
   // this one may call SessionTable::handle_output().
   std::function<void(TimePoint now)> flush_inputs;

@@ -53,7 +53,6 @@ ServerSession::ServerSession(Shard& shard, SessionId id, mptcp::StreamPtr stream
       tls_context_(shard.config.tls_context),
       stream_(std::move(stream)),
       tls_(*tls_context_, *stream_, tls::Role::kTruck, *this) {
-  if (shard_.hooks.read_time_ms) start_time_ms_ = shard_.hooks.read_time_ms();
   stream_->set_observer(this);
   ++shard_.counters.session_count;
   ++shard_.counters.handshake_count;
@@ -240,16 +239,18 @@ Expected<> ServerSession::handle_message(TimePoint now, ClientMessage message, I
       has_pool_ = true;
       inputs.push_back({id_, SessionStart{tls_.get_peer().name, body.pool_id, body.connection_id}});
     } else if constexpr (std::same_as<Body, TruckReport>) {
-      set_sequence_times(body.sequence);
+      if (body.stamp) body.stamp->clamp_time();
+      if (documents_) documents_->compare_stamp(body.stamp, output_);
       return handle_truck_report(now, body);
     } else if constexpr (std::same_as<Body, Subscribe>) {
       shard_.subscriptions.emplace(tls_.get_peer().name, id_);
       get_documents().handle_subscription(body);
     } else if constexpr (std::same_as<Body, DocumentPart>) {
-      set_sequence_times(body.sequence);
+      if (body.stamp) body.stamp->clamp_time();
       return get_documents().handle_part(body, shard_.config.max_document_bytes, output_);
     } else if constexpr (std::same_as<Body, Heartbeat>) {
       if (shard_.hooks.handle_heartbeat) shard_.hooks.handle_heartbeat(tls_.get_peer().name);
+      if (documents_) documents_->compare_stamp(std::nullopt, output_);
       is_progress_due_ = true;
       return check_peer();
     } else if constexpr (!std::same_as<Body, UnknownAlternative> &&
@@ -300,12 +301,6 @@ Expected<> ServerSession::handle_truck_report(TimePoint now, const TruckReport& 
   delayed_report_ = std::make_unique<TruckReport>(report);
   deliver_report(now);
   return {};
-}
-
-void ServerSession::set_sequence_times(std::optional<ReportSequence>& sequence) const {
-  if (!sequence || !shard_.hooks.read_time_ms) return;
-  sequence->session_start_ms = start_time_ms_;
-  sequence->arrival_time_ms = shard_.hooks.read_time_ms();
 }
 
 // Above the rate limit the latest report waits, since it may be the last for an hour.

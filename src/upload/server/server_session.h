@@ -91,7 +91,6 @@ class ServerSession final : private mptcp::StreamObserver {
   Expected<> handle_hello(TimePoint now, const Hello& hello);
   Expected<> handle_data(const Data& data);
   Expected<> handle_truck_report(TimePoint now, const TruckReport& report);
-  void set_sequence_times(std::optional<ReportSequence>& sequence) const;
   DocumentExchange& get_documents();
   void handle_tls_failure(const tls::Failure& failure);
   void deliver_report(TimePoint now);
@@ -124,7 +123,6 @@ class ServerSession final : private mptcp::StreamObserver {
   std::uint64_t reported_offset_ = 0;
   std::uint64_t acked_offset_ = 0;
   std::uint64_t route_digest_ = 0;
-  std::int64_t start_time_ms_ = 0;  // Since 1970. The truck needs our handshake, so it sends later.
   TimePoint next_route_time_ = TimePoint::min();
   TimePoint repeat_time_ = kNever;             // From when a promised Progress message is due.
   std::optional<Duration> progress_interval_;  // Of the running timer.

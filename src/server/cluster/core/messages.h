@@ -327,7 +327,7 @@ struct ServerCondition {
   // Its rebuild only completes its own disk, as that of each other replica does.
   bool is_rebuild_local = false;
   bool has_lost_data = false;           // See IndexRestoration.
-  std::int64_t unix_seconds = 0;        // Its wall clock; 0 from release 0.2.0.
+  std::int64_t unix_seconds = 0;        // Its wall clock.
   std::int64_t clock_lead_seconds = 0;  // See estimate_clock_lead_seconds().
   std::uint64_t restore_sequence = 0;   // See catalog::Coordinator.
   bool is_serving_unchecked = false;    // See IndexRestoration.

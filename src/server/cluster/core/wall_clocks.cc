@@ -6,16 +6,17 @@ namespace {
 constexpr std::int64_t kMaxClockLagSeconds = 60;
 
 // A link keeps its last reading for good, also of a server that has left the cluster and stopped.
-bool is_voter(const Context& context, ServerId peer) {
+bool is_voter(const Context& context, ServerId id) {
   if (!context.placement) return true;
-  const ServerEntry* server = context.placement->find_server(peer);
+  const ServerEntry* server = context.placement->find_server(id);
   return server != nullptr && server->is_voter();
 }
 
-// In ascending order. A peer may know the clock of a server that this one has never reached, and
-// `subtracts_leads` applies that knowledge.
-std::vector<std::int64_t> list_clock_times(const Context& context, bool subtracts_leads) {
-  std::vector<std::int64_t> times{context.store.get_unix_seconds()};
+// The known clocks of the voters, in ascending order. A peer may know the clock of a server that
+// this one has never reached, and `subtracts_leads` applies that knowledge.
+std::vector<std::int64_t> list_voter_times(const Context& context, bool subtracts_leads) {
+  std::vector<std::int64_t> times;
+  if (is_voter(context, context.self)) times.push_back(context.store.get_unix_seconds());
   for (const ServerId peer : context.links.list_peers()) {
     if (!is_voter(context, peer)) continue;
     const PeerLink& link = *context.links.find_link(peer);
@@ -29,13 +30,11 @@ std::vector<std::int64_t> list_clock_times(const Context& context, bool subtract
   return times;
 }
 
-// Those whose frames have no wall clock, as in 0.2.0.
-std::ptrdiff_t count_voters_without_clock(const Context& context) {
-  return std::ranges::count_if(context.links.list_peers(), [&](ServerId peer) {
-    const PeerLink& link = *context.links.find_link(peer);
-    return is_voter(context, peer) && link.get_condition_time() != TimePoint() &&
-           !link.estimate_unix_seconds(context.now);
-  });
+// Never empty.
+std::vector<std::int64_t> list_clock_times(const Context& context, bool subtracts_leads) {
+  std::vector<std::int64_t> times = list_voter_times(context, subtracts_leads);
+  if (times.empty()) times.push_back(context.store.get_unix_seconds());
+  return times;
 }
 
 std::int64_t select_upper_median(const std::vector<std::int64_t>& times) {
@@ -64,13 +63,18 @@ std::int64_t estimate_save_unix_seconds(const Context& context) {
                                                                       : own_seconds;
 }
 
-bool has_clock_majority(const Context& context) {
-  if (!context.placement) return false;
-  const std::vector<std::int64_t> times = list_clock_times(context, /*subtracts_leads=*/true);
-  const std::int64_t max_seconds = estimate_save_unix_seconds(context) + kMaxClockLagSeconds;
-  const std::ptrdiff_t clock_count = std::ranges::upper_bound(times, max_seconds) - times.begin();
-  return 2 * (clock_count + count_voters_without_clock(context)) >
-         std::ranges::count_if(context.placement->get_map().servers, &ServerEntry::is_voter);
+ClusterTime estimate_cluster_time(const Context& context) {
+  const std::int64_t unix_seconds = estimate_save_unix_seconds(context);
+  const auto is_close = [&](std::int64_t seconds) {
+    return std::abs(seconds - unix_seconds) <= kMaxClockLagSeconds;
+  };
+  const std::int64_t own_seconds = context.store.get_unix_seconds();
+  const std::ptrdiff_t agreeing_count =
+      std::ranges::count_if(list_voter_times(context, /*subtracts_leads=*/false), is_close);
+  return {unix_seconds, is_close(own_seconds) ? 0 : unix_seconds - own_seconds,
+          context.placement &&
+              2 * agreeing_count > std::ranges::count_if(context.placement->get_map().servers,
+                                                         &ServerEntry::is_voter)};
 }
 
 }  // namespace haul::cluster

@@ -1,6 +1,7 @@
 // Estimates of the time from this server's wall clock and those that its peers have reported.
 #pragma once
 
+#include "server/cluster/core/cluster_time.h"
 #include "server/cluster/core/context.h"
 
 namespace haul::cluster {
@@ -11,8 +12,7 @@ std::int64_t estimate_clock_lead_seconds(const Context& context);
 // The date of a completion or an append. An early one would make a new version old enough to erase,
 // so the later clock applies if no majority decides.
 std::int64_t estimate_save_unix_seconds(const Context& context);
-// True if so many clocks are known that the other voters cannot advance that date. A peer that
-// answers without a clock cannot advance it either.
-bool has_clock_majority(const Context& context);
+// That date, and whether it may create and expire requests.
+ClusterTime estimate_cluster_time(const Context& context);
 
 }  // namespace haul::cluster

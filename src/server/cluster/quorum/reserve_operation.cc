@@ -1,6 +1,7 @@
 #include "server/cluster/quorum/reserve_operation.h"
 
 #include "server/cluster/quorum/quorum.h"
+#include "upload/protocol/report_stamp.h"
 
 namespace haul::cluster {
 namespace {
@@ -20,6 +21,18 @@ Expected<Ordinal> create_epoch_ordinal(const Context& context, const std::string
   Expected<Ordinal> ordinal = Ordinal::create(epoch, 0);
   if (ordinal) HAUL_TRY(check_epoch_limit(context, truck, epoch));
   return ordinal;
+}
+
+Expected<Ordinal> select_first_proposal(const Context& context,
+                                        const ingest::ReserveRequest& request) {
+  if (request.name.empty())
+    return create_epoch_ordinal(context, request.truck, request.recorded_epoch + 1);
+  const Ordinal known{request.known_session_number};
+  if (request.name != upload::kSessionName || known < kFirstReservedOrdinal)
+    return kFirstReservedOrdinal;
+  if (known.get_epoch() == 0) return known.get_next_step();
+  return make_error(ErrorCause::kLimitExceeded, "known_session_number={} exceeds 32 bits",
+                    known.value);
 }
 
 // Proposes a value, which each replica grants only if it is above all that it knows. The first
@@ -166,10 +179,7 @@ Expected<> check_epoch_limit(const Context& context, const std::string& truck,
 
 void reserve_ordinal(Context& context, const ingest::ReserveRequest& request,
                      Callback<Ordinal> callback) {
-  const Expected<Ordinal> first =
-      request.name.empty()
-          ? create_epoch_ordinal(context, request.truck, request.recorded_epoch + 1)
-          : kFirstReservedOrdinal;
+  const Expected<Ordinal> first = select_first_proposal(context, request);
   if (!first) return callback(first);
   if (const std::optional<Error> error = context.find_suspension()) {
     return callback(make_unexpected(*error));

@@ -125,7 +125,7 @@ struct TruckState {
   // Of the last control connection, if it needed the long connect timeout.
   std::string slow_control_link;
   SocketAddress slow_control_server;
-  std::string previous_boot_id;
+  ReservedField previous_boot_id;
   std::vector<Volume> volumes;
 
   HAUL_FIELDS(is_paused, time_lower_bound, link_usage, link_bindings, epoch, run_time_ms,
