@@ -1,4 +1,4 @@
-"""The order of a truck's reports and listings when one server's clock is wrong."""
+"""Reports, listings and requests when one server's clock is wrong."""
 
 import json
 import os
@@ -50,8 +50,7 @@ def report_file(testbed, server, name, is_rebooted=False, state_directory=None):
     pytest.param(True, True, False, marks=pytest.mark.privileged),
     (False, False, False),
     pytest.param(False, True, True, marks=pytest.mark.privileged),
-    pytest.param(False, True, False, marks=[pytest.mark.privileged, pytest.mark.xfail(
-        strict=True, reason="two clocks are wrong, and nothing relates the truck's boots")])])
+    pytest.param(False, True, False, marks=pytest.mark.privileged)])
 def test_listing_that_only_a_fast_server_has_does_not_replace_a_later_one(
         testbed, monkeypatch, has_correct_majority, is_rebooted, keeps_state):
     fast_server, *peers = start_monitored_cluster(testbed, is_routable=False)
@@ -64,7 +63,6 @@ def test_listing_that_only_a_fast_server_has_does_not_replace_a_later_one(
         assert peer.process.stop() == 0
     state_directory = report_file(testbed, fast_server, "old.mp4")
     assert fast_server.process.stop() == 0
-    time.sleep(1)  # The tolerance of the cluster's clock.
     for peer in peers:
         peer.start()
     report_file(testbed, peers[0], "new.mp4", is_rebooted, state_directory if keeps_state else None)
@@ -72,8 +70,7 @@ def test_listing_that_only_a_fast_server_has_does_not_replace_a_later_one(
     fast_server.start()
     fast_server.wait_for_metric("ready")
     wait_until(lambda: "new.mp4" in fast_server.run_admin(*LIST_ARGUMENTS).stdout,
-               "the later listing",
-               timeout_s=60 if has_correct_majority or not is_rebooted or keeps_state else 3)
+               "the later listing")
 
 
 @pytest.mark.parametrize("clock_offset", ["+10m", "+2h", "-10m"])
@@ -117,7 +114,7 @@ def test_drained_servers_outvote_no_member(testbed, monkeypatch):
         for entry in entries[3:]:
             MonitoredServer(testbed, "", "--cluster-map", map_path, name=entry["name"])
     servers[0].wait_for_metric("ready")
-    time.sleep(5)  # Exceeds the timeout and the interval of the queries for the peers' clocks.
+    time.sleep(5)  # Exceeds the interval of the frames that carry the peers' clocks.
     assert servers[0].run_admin("request", "--truck", "truck-1", "clip.mp4").returncode == 0
     request = json.loads(servers[0].run_admin("fleet requests", "--json").stdout)
     assert (int(request["id"], 16) >> 20) / 1000 < time.time() + 2
@@ -135,3 +132,33 @@ def test_fast_server_keeps_and_delivers_requests(testbed, monkeypatch):
         agent.add_file(name, 10)
     agent.start()
     agent.wait_until_empty()
+
+
+@pytest.mark.parametrize("clock_offset", ["+45d", "-10m"])
+def test_requests_wait_for_a_majority_of_agreeing_clocks(testbed, monkeypatch, clock_offset):
+    servers = wrong_server, peer, stopped_server = start_monitored_cluster(testbed,
+                                                                           is_routable=False)
+    assert peer.run_admin("request", "--truck", "truck-1", "clip.mp4").returncode == 0
+    request_id = json.loads(peer.run_admin("fleet requests", "--json").stdout)["id"]
+    for server in (stopped_server, peer):
+        assert server.process.stop() == 0
+    peer.start()
+    restart_server(wrong_server, monkeypatch, clock_offset)
+    for server in (wrong_server, peer):
+        wait_until(lambda server=server: server.run_admin("fleet configuration").returncode == 0,
+                   "a majority")
+        for command in [("fleet requests",), ("request", "--truck", "truck-1", "other.mp4"),
+                        ("fleet cancel", "--truck", "truck-1", request_id)]:
+            result = server.run_admin(*command)
+            assert result.returncode == 75 and "clocks agree" in result.stderr
+    agent = Agent(Route(testbed, peer, ["--network", "udp", "--server", peer.address]),
+                  'rule = [{pattern = "*.mp4", on_request = true}]\n')
+    agent.add_file("clip.mp4", 10)
+    agent.start()
+    wait_until(lambda: "clip.mp4" in peer.run_admin(*LIST_ARGUMENTS).stdout, "the listing")
+    assert "received the request" not in agent.process.read_stderr()
+    stopped_server.start()
+    agent.wait_until_empty()
+    for server in servers:
+        wait_until(lambda server=server: "done" in server.run_admin("fleet requests").stdout,
+                   "the completed request")

@@ -2,6 +2,7 @@
 
 import contextlib
 import json
+import os
 import select
 import shutil
 import signal
@@ -12,9 +13,11 @@ import time
 import pytest
 
 from harness import wait_until
+from harness.admin_api import call_api
 from harness.agents import Agent
 from harness.fault_cluster import FAKETIME_LIBRARY
 from harness.monitoring import MonitoredServer, start_monitored_cluster
+from harness.releases import get_previous_binary
 from harness.uploads import Route
 from test_fleet_control import wait_for_truck
 
@@ -184,7 +187,6 @@ def test_reports_continue_after_a_snapshot_of_an_earlier_boot(testbed):
     start_in_boot("second")
     assert agent.process.stop() == 0
     agent.state_directory = snapshot_path
-    time.sleep(2)  # A sequence has the truck's date to about a second.
     start_in_boot("first")
     apply_configuration(server)
 
@@ -214,8 +216,6 @@ def test_listings_and_reports_continue_after_a_recent_snapshot(testbed):
 
 @pytest.mark.privileged
 @pytest.mark.skipif(not FAKETIME_LIBRARY, reason="libfaketime is not installed")
-@pytest.mark.xfail(raises=AssertionError, strict=False,
-                   reason="journal/bugs/snapshot_rewinds_report_sequence.md")
 def test_listings_continue_after_a_delayed_one_from_before_a_snapshot(testbed):
     server, is_holding = MonitoredServer(testbed), threading.Event()
     with run_proxy(server, is_holding) as address:
@@ -233,10 +233,8 @@ def test_listings_continue_after_a_delayed_one_from_before_a_snapshot(testbed):
 
 @pytest.mark.privileged
 @pytest.mark.parametrize("wrapper", [["unshare", "--time", "--monotonic", 3600], pytest.param(
-    make_clock_wrapper(3600), marks=[
-        pytest.mark.skipif(not FAKETIME_LIBRARY, reason="libfaketime is not installed"),
-        pytest.mark.xfail(raises=AssertionError, strict=True,
-                          reason="journal/bugs/snapshot_rewinds_report_sequence.md")])])
+    make_clock_wrapper(3600),
+    marks=pytest.mark.skipif(not FAKETIME_LIBRARY, reason="libfaketime is not installed"))])
 def test_replica_restores_nothing_from_before_a_snapshot_of_the_same_boot(testbed, wrapper):
     servers = server, _, stopped_server = start_monitored_cluster(testbed, is_routable=False)
     agent = create_agent(testbed, server)
@@ -255,3 +253,139 @@ def test_replica_restores_nothing_from_before_a_snapshot_of_the_same_boot(testbe
     for member in servers:
         assert list_spool_names(member) == ["a.mp4", "b.mp4"]
         assert is_configuration_applied(member)
+
+
+def is_ordered(server):
+    """Returns the marks of the report and of the listing."""
+    return (wait_for_truck(server, bool)["ordered"],
+            call_api(server, "/v1/spool", {"truck": "truck-1"})["ordered"])
+
+
+@pytest.mark.privileged
+def test_paused_server_hides_no_listing_from_after_a_snapshot(testbed):
+    servers = paused_server, peer, _ = start_monitored_cluster(testbed, is_routable=False)
+    agent = create_agent(testbed, paused_server)
+    agent.add_file("first.mp4", 10)
+    agent.start(wrapper=["unshare", "--time", "--monotonic", 3600])
+    wait_for_listing(peer, ["first.mp4"])
+    time.sleep(8)  # The interval between listings.
+    paused_server.process.send_signal(signal.SIGSTOP)
+    agent.add_file("old.mp4", 10)
+    time.sleep(8)
+    agent.process.kill()
+    agent = create_agent(testbed, peer)
+    agent.add_file("a.mp4", 10)
+    agent.start()
+    wait_for_listing(peer, ["a.mp4"])
+    paused_server.process.send_signal(signal.SIGCONT)
+    paused_server.wait_for_metric("ready")
+    agent.add_file("b.mp4", 10)
+    for server in servers:
+        wait_for_listing(server, ["a.mp4", "b.mp4"])
+
+
+def start_server_with_clock(testbed, monkeypatch, offset_seconds):
+    """Returns the server, and a function that corrects its clock."""
+    if "HAUL_BINARY" in os.environ or not FAKETIME_LIBRARY:
+        pytest.skip("needs libfaketime, which sanitizers do not allow")
+    server = MonitoredServer(testbed)
+    offset_path = testbed.make_path("clock-offset")
+    offset_path.write_text(f"+{offset_seconds}\n")
+    assert server.process.stop() == 0
+    with monkeypatch.context() as environment:
+        for name, value in [("LD_PRELOAD", FAKETIME_LIBRARY), ("FAKETIME_NO_CACHE", 1),
+                            ("FAKETIME_TIMESTAMP_FILE", offset_path),
+                            ("FAKETIME_DONT_FAKE_MONOTONIC", 1),
+                            ("FAKETIME_FORCE_MONOTONIC_FIX", 0)]:
+            environment.setenv(name, str(value))
+        server.start()
+    server.wait_for_metric("ready")
+
+    def correct_clock():
+        offset_path.with_suffix(".new").write_text("+0\n")
+        offset_path.with_suffix(".new").replace(offset_path)
+
+    return server, correct_clock
+
+
+@pytest.mark.privileged
+def test_corrected_server_clock_hides_no_listing_from_after_a_snapshot(testbed, monkeypatch):
+    server, correct_clock = start_server_with_clock(testbed, monkeypatch, 600)
+    agent = create_agent(testbed, server)
+    path = agent.add_file("old.mp4", 10)
+    agent.start(wrapper=["unshare", "--time", "--monotonic", 3600])
+    wait_for_listing(server, ["old.mp4"])
+    assert agent.process.stop() == 0
+    correct_clock()
+    path.unlink()
+    agent.add_file("new.mp4", 10)
+    agent.start()
+    wait_for_listing(server, ["new.mp4"])
+
+
+def test_corrected_server_clock_admits_no_delayed_report(testbed, monkeypatch):
+    server, correct_clock = start_server_with_clock(testbed, monkeypatch, 600)
+    is_holding = threading.Event()
+    with run_proxy(server, is_holding) as address:
+        delay_listing(testbed, server, address, is_holding)
+        correct_clock()
+        agent = create_agent(testbed, server)
+        agent.add_file("new.mp4", 10)
+        agent.start()
+        apply_configuration(server)
+        wait_for_listing(server, ["new.mp4"])
+        assert agent.process.stop() == 0  # It would repeat a hidden report.
+        is_holding.clear()
+        time.sleep(5)
+        assert (list_spool_names(server), is_configuration_applied(server)) == (["new.mp4"], True)
+
+
+def test_agent_outranks_a_second_one_that_has_stopped(testbed):
+    server = MonitoredServer(testbed)
+    agents = [create_agent(testbed, server) for _ in range(2)]
+    for index, agent in enumerate(agents):
+        agent.add_file(f"{index}.mp4", 10)
+        agent.start()
+        wait_for_listing(server, [f"{index}.mp4"])
+    assert agents[1].process.stop() == 0
+    apply_configuration(server)
+    wait_for_listing(server, ["0.mp4"])
+    wait_until(lambda: is_ordered(server) == (True, True), "a new session number")
+
+
+def test_restarted_agent_reports_while_no_session_number_is_granted(testbed):
+    server, *peers = start_monitored_cluster(testbed, is_routable=False)
+    agent = create_agent(testbed, server)
+    agent.add_file("a.mp4", 10)
+    agent.start()
+    wait_for_listing(server, ["a.mp4"])
+    wait_until(lambda: is_ordered(server) == (True, True), "a session number")
+    for process in [agent.process] + [peer.process for peer in peers]:
+        assert process.stop() == 0
+    agent.add_file("b.mp4", 10)
+    listing_path = server.data_directory / "listings" / b"truck-1".hex()
+    old_listing = listing_path.read_bytes()
+    agent.start()
+    wait_until(lambda: listing_path.read_bytes() != old_listing, "the provisional listing")
+    for peer in peers:
+        peer.start()
+    wait_for_listing(peers[0], ["a.mp4", "b.mp4"])
+    wait_until(lambda: is_ordered(server) == (True, True), "a new session number")
+
+
+def test_reports_continue_through_a_downgrade_and_an_upgrade_of_the_agent(testbed, monkeypatch):
+    server = MonitoredServer(testbed)
+    agent, names = create_agent(testbed, server), []
+    for binary, has_stamps in [(testbed.binary, True), (get_previous_binary(), False),
+                               (testbed.binary, True)]:
+        names.append(f"{len(names)}.mp4")
+        agent.add_file(names[-1], 10)
+        agent.state_directory = testbed.make_path("state")
+        with monkeypatch.context() as context:
+            context.setattr(testbed, "binary", binary)
+            agent.start()
+        wait_for_listing(server, names)
+        wait_until(lambda expected=has_stamps: is_ordered(server) == (expected, expected),
+                   f"ordered={has_stamps}")
+        assert ("unordered" in server.run_admin("fleet status").stdout) != has_stamps
+        assert agent.process.stop() == 0

@@ -117,8 +117,6 @@ def test_refresh_outranks_a_postdated_order(testbed, monkeypatch):
     assert call_api(server, "/v1/spool", {"truck": "truck-1"})["order_version"] > version
 
 
-@pytest.mark.xfail(raises=TimeoutError, strict=False,
-                   reason="journal/bugs/refresh_times_out_after_restore.md")
 def test_refresh_outranks_a_postdated_order_without_its_listing(testbed, monkeypatch):
     server = MonitoredServer(testbed)
     restart_server(server, monkeypatch, "+30m")

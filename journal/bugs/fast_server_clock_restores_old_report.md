@@ -1,4 +1,4 @@
-# An old report and listing from a fast clock replaced later ones (open)
+# An old report and listing from a fast clock replaced later ones
 
 **Found by:** independent test of operations
 
@@ -26,4 +26,7 @@ report in both runs. Only a quorum write would order them, and it would discard 
 
 **Cost:** One small query to each peer every 2 s. At a server with a wrong clock, the order is exact only to about 1 s. About 22 bytes in each report and listing.
 
-**Test:** `TruckRegistryTest` and tests/test_cluster_clock.py; its expected failure shows the remaining case.
+**Third fix:** [Session numbers](../report-order.md) replace both. They need two replicas once for each connection, and discard nothing without them:
+a report is then marked as unordered.
+
+**Test:** `TruckRegistryTest` and tests/test_cluster_clock.py.

@@ -13,6 +13,6 @@
 **Open.** If both peers run 0.2.0, the server knows only its own clock, like a single server, and reads the same times as a correct one whose
 requests have expired. Answering "unavailable" would block `fleet requests` in each upgrade with correct clocks and an expired request.
 
-**Fix.** [Servers upgrade together](../upgrade-together.md), so no server of 0.2.0 is a peer.
+**Fix.** [Servers upgrade together](../upgrade-together.md), so no server of 0.2.0 is a peer. A tie now [gives "unavailable"](../report-order.md#one-cluster-time).
 
-**Test.** `tests/test_upgrade.py` checks the refusal.
+**Test.** `tests/test_upgrade.py` checks the refusal, and `test_requests_wait_for_a_majority_of_agreeing_clocks` the tie.

@@ -10,6 +10,6 @@
 
 **Rejected.** Undoing the fix. A fast server then withholds valid requests and denies their cancellation, which is worse than a late upload of a file that an operator had requested.
 
-**Fix.** [Servers upgrade together](../upgrade-together.md), so no server of 0.2.0 is a peer.
+**Fix.** [Servers upgrade together](../upgrade-together.md), so no server of 0.2.0 is a peer. A tie now [gives "unavailable"](../report-order.md#one-cluster-time).
 
-**Test.** `tests/test_upgrade.py` checks the refusal.
+**Test.** `tests/test_upgrade.py` checks the refusal, and `test_requests_wait_for_a_majority_of_agreeing_clocks` the tie.

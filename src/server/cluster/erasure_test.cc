@@ -66,6 +66,23 @@ TEST(MedianClockTest, OneWrongClockChangesNoEstimate) {
   }
 }
 
+TEST(MedianClockTest, TwoClocksThatDifferAreNoMajority) {
+  for (const std::int64_t offset_seconds : {-90'000, 0, 90'000}) {
+    TestCluster cluster({.first_clock_offset_seconds = offset_seconds});
+    cluster.run_for(1s);
+    EXPECT_TRUE(cluster.get_node(0).estimate_time().has_majority);
+    EXPECT_NEAR(cluster.get_node(0).estimate_time().offset_seconds, -offset_seconds, 2);
+    for (const std::size_t index : {0U, 1U, 2U}) cluster.cut_power(index);
+    cluster.start_server(0);
+    cluster.run_for(1s);
+    EXPECT_FALSE(cluster.get_node(0).estimate_time().has_majority);
+    cluster.start_server(1);
+    cluster.run_for(2s);
+    for (const std::size_t index : {0U, 1U})
+      EXPECT_EQ(cluster.get_node(index).estimate_time().has_majority, offset_seconds == 0);
+  }
+}
+
 TEST(CompletionTimeTest, OneWrongClockDoesNotBackdateACompletion) {
   const auto measure_completion_time = [](std::int64_t offset_seconds, std::size_t entry) {
     TestCluster cluster({.first_clock_offset_seconds = offset_seconds});

@@ -2,6 +2,7 @@
 #include <gtest/gtest.h>
 
 #include "server/cluster/testing/test_cluster.h"
+#include "upload/protocol/report_stamp.h"
 
 namespace haul::cluster::testing {
 namespace {
@@ -32,6 +33,22 @@ class VersionTest : public ::testing::Test {
   const TestFile first_ = make_test_file("name", 100'000, 1);
   const TestFile second_ = make_test_file("name", 100'000, 2);
 };
+
+TEST_F(VersionTest, SessionNumbersRiseAndExceedTheKnownOne) {
+  const auto reserve_session = [&](std::size_t entry, std::uint64_t known_number) {
+    return cluster_.reserve_ordinal(entry, {.truck = "truck",
+                                            .name = std::string(upload::kSessionName),
+                                            .known_session_number = known_number});
+  };
+  const Ordinal first = reserve_session(0, 0).value();
+  EXPECT_GT(reserve_session(1, 0).value(), first);
+  EXPECT_GT(reserve_session(2, first.value + 1000).value().value, first.value + 1000);
+  EXPECT_GT(reserve_session(0, 0).value().value, first.value + 1001);
+  for (const std::uint64_t number : {std::uint64_t{UINT32_MAX}, UINT64_MAX})
+    EXPECT_TRUE(has_error(reserve_session(0, number), ErrorCause::kLimitExceeded));
+  EXPECT_TRUE(cluster_.list_uploads(0).value().empty());
+  EXPECT_EQ(cluster_.reserve_ordinal(0, {"truck"}).value().get_epoch(), 1U);
+}
 
 TEST_F(VersionTest, ConcurrentReservationsGetDifferentValues) {
   for (const char* name : {"", "name"}) {

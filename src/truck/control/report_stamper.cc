@@ -36,12 +36,12 @@ bool ReportStamper::handle_grant(TimePoint now, std::uint64_t session_number) {
     handle_refusal(now);
     return false;
   }
-  const bool has_sent_provisional_stamps = base_stamp_.is_provisional && !is_waiting(now);
+  const bool was_provisional = base_stamp_.is_provisional;
   base_stamp_ = {session_number, -(now.time_since_epoch() / 1ms)};
   is_request_pending_ = false;
   wait_deadline_ = now;
   failure_count_ = 0;
-  return has_sent_provisional_stamps;
+  return was_provisional;
 }
 
 bool ReportStamper::handle_highest_stamp(TimePoint now, upload::ReportStamp stamp) {

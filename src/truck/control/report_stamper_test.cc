@@ -20,7 +20,7 @@ class ReportStamperTest : public testing::Test {
 
 TEST_F(ReportStamperTest, RequestsOneNumberForEachConnectionAndRepeatsNoReport) {
   EXPECT_TRUE(stamper_.is_waiting(now_));
-  EXPECT_FALSE(stamper_.handle_grant(now_, 7));
+  stamper_.handle_grant(now_, 7);
   EXPECT_FALSE(stamper_.is_waiting(now_));
   now_ += 1min;
   EXPECT_EQ(stamper_.get_stamp(now_), (ReportStamp{7, 60'000}));
@@ -28,6 +28,7 @@ TEST_F(ReportStamperTest, RequestsOneNumberForEachConnectionAndRepeatsNoReport) 
   EXPECT_FALSE(stamper_.poll_request(now_));
   stamper_.handle_connection(now_);
   EXPECT_EQ(stamper_.poll_request(now_), 7U);
+  EXPECT_FALSE(stamper_.handle_grant(now_, 8));
 }
 
 TEST_F(ReportStamperTest, ContinuesTheHighestStampWhileGrantsFail) {

@@ -74,7 +74,10 @@ Buffer encode_listing(const SpoolWalker& walker, std::uint64_t order_version) {
 }  // namespace
 
 void SpoolLister::handle_order(std::uint64_t version) {
-  is_due_ |= version > order_version_;
+  // A lower one is from a server that lags, or from restored servers, which may repeat it at each
+  // connection.
+  is_due_ |= version > order_version_ ||
+             (version < order_version_ && std::exchange(lower_order_version_, version) != version);
   order_version_ = std::max(order_version_, version);
 }
 

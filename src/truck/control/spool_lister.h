@@ -30,6 +30,7 @@ class SpoolLister {
 
  private:
   std::uint64_t order_version_;
+  std::uint64_t lower_order_version_ = 0;  // The last order below `order_version_`.
   bool is_due_ = true;                     // Whatever the limiter says.
   std::uint64_t unconfirmed_version_ = 0;  // 0 once a server has accepted the last listing.
   std::uint32_t unconfirmed_count_ = 0;

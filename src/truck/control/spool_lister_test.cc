@@ -43,6 +43,15 @@ TEST_F(SpoolListerTest, ListsAtTheStartUntilConfirmedAndAfterAnOrder) {
   EXPECT_TRUE(poll_listing(1s));
 }
 
+TEST_F(SpoolListerTest, AnswersEachLowerOrderOnce) {
+  for (const auto& [version, is_listed] :
+       {std::pair(9, true), {5, true}, {5, false}, {9, false}, {6, true}}) {
+    lister_.handle_order(version);
+    EXPECT_EQ(poll_listing(1s).has_value(), is_listed) << version;
+  }
+  EXPECT_EQ(lister_.get_order_version(), 9U);
+}
+
 TEST_F(SpoolListerTest, GrowingSpoolStaysWithinTheDailyBudget) {
   std::size_t byte_count = 0;
   for (file_count_ = 0; file_count_ < 1440; ++file_count_) {

@@ -22,7 +22,11 @@ void DocumentExchange::send_documents(Buffer& output) {
   if (!std::exchange(is_changed_, false) || !hooks_.list_documents) return;
   for (const TruckDocumentPtr& document : hooks_.list_documents(truck_)) {
     std::uint64_t& held_version = held_versions_[document->id.kind];
-    if (!supersedes_version(document->id, held_version)) continue;
+    // Restored servers may have lost a higher order, and a further listing does no harm.
+    const bool is_lower_listing_order = accepts_stamps_ &&
+                                        document->id.kind == DocumentKind::kListingOrder &&
+                                        document->id.version < held_version;
+    if (!supersedes_version(document->id, held_version) && !is_lower_listing_order) continue;
     held_version = document->id.version;
     for (DocumentPart& part : split_document(*document)) {
       append_frame(output, ServerMessage(std::move(part)));
