@@ -23,7 +23,7 @@ new field, and `HighestStamp` goes only to an agent that asks for it, so either 
 
 ## Changes to the first design
 
-Each came from a counterexample in review, before the code was written.
+The first four came from counterexamples in review, and the last from a test.
 
 - **Replicas were to ignore numbers above their reservation**, for restored servers and forged stamps. The third replica, and a server that
   is no replica, lack the reservation, so they would drop valid reports. And a second agent that ran once would have hidden the first until
@@ -36,6 +36,9 @@ Each came from a counterexample in review, before the code was written.
   a control connection. Dates now decide for an agent without any stamp, and the result is marked. The day remains for `send`, and for an agent that has no
   number yet, whose first report may be delayed.
 - **Two slots** became one entry and the highest stamp that it has replaced. That gives the same answers without a second report in memory for each truck.
+- **Servers' dates were to order two runs that both lack a grant.** `test_listing_that_only_a_fast_server_has_does_not_replace_a_later_one`
+  failed: its cluster never has two current replicas, and two of its clocks are wrong. A provisional stamp therefore starts at the truck's date. If that is
+  wrong, the running agent learns the higher stamp and continues it. The result stays marked.
 
 Costs: one reservation, which is a sync on two replicas, for each control connection; and agents of 0.2.1 lose the order by boots until they are upgraded.
 A mass reconnection was not measured.

@@ -143,7 +143,7 @@ def test_requests_wait_for_a_majority_of_agreeing_clocks(testbed, monkeypatch, c
     for server in (stopped_server, peer):
         assert server.process.stop() == 0
     peer.start()
-    restart_server(wrong_server, monkeypatch, clock_offset)
+    restart_server(wrong_server, monkeypatch, clock_offset, waits_until_ready=False)
     for server in (wrong_server, peer):
         wait_until(lambda server=server: server.run_admin("fleet configuration").returncode == 0,
                    "a majority")

@@ -16,7 +16,7 @@ pytestmark = pytest.mark.skipif("HAUL_BINARY" in os.environ,
                                 reason="sanitizers allow no preloaded library")
 
 
-def restart_server(server, monkeypatch, clock_offset):
+def restart_server(server, monkeypatch, clock_offset, waits_until_ready=True):
     assert server.process.stop() == 0
     with monkeypatch.context() as environment:
         environment.setenv("LD_PRELOAD", str(FAKETIME_LIBRARY))
@@ -24,7 +24,8 @@ def restart_server(server, monkeypatch, clock_offset):
         environment.setenv("FAKETIME_DONT_FAKE_MONOTONIC", "1")
         environment.setenv("FAKETIME_FORCE_MONOTONIC_FIX", "0")
         server.start()
-    server.wait_for_metric("ready")
+    if waits_until_ready:
+        server.wait_for_metric("ready")
 
 
 def test_request_outlives_a_clock_that_was_far_ahead(testbed, monkeypatch):

@@ -1,5 +1,7 @@
 #include "server/fleet/report_order.h"
 
+#include <cstdlib>
+
 namespace haul::fleet {
 namespace {
 
@@ -26,8 +28,11 @@ bool hides_numbered_report(const ReportRank& report, const ReportRank& numbered,
   return is_plausible_date(report.time_ms, now_ms) && report.time_ms - delay_ms > numbered.time_ms;
 }
 
-bool has_distinct_numbered_stamps(const ReportRank& left, const ReportRank& right) {
-  return left.is_numbered() && right.is_numbered() && left.stamp != right.stamp;
+// Without numbers, a truck's clock that was ahead must not hide its reports for more than a day.
+bool is_decided_by_stamps(const ReportRank& left, const ReportRank& right) {
+  return left.stamp && right.stamp && left.stamp != right.stamp &&
+         left.is_numbered() == right.is_numbered() &&
+         (left.is_numbered() || std::abs(left.time_ms - right.time_ms) <= kPrecedenceMs);
 }
 
 }  // namespace
@@ -38,7 +43,7 @@ std::pair<bool, std::int64_t> rank_date(std::int64_t time_ms, std::int64_t now_m
 
 bool supersedes_report(const ReportRank& report, const ReportRank& known, std::int64_t now_ms) {
   if (report.time_ms == 0 || known.time_ms == 0) return report.time_ms != 0;
-  if (has_distinct_numbered_stamps(report, known)) return report.stamp > known.stamp;
+  if (is_decided_by_stamps(report, known)) return report.stamp > known.stamp;
   if (report.is_numbered() == known.is_numbered())
     return rank_by_date(report, now_ms) > rank_by_date(known, now_ms);
   return known.is_numbered() ? hides_numbered_report(report, known, now_ms)
@@ -47,7 +52,7 @@ bool supersedes_report(const ReportRank& report, const ReportRank& known, std::i
 
 std::int64_t date_arrival(const ReportRank& report, const ReportRank& known, std::int64_t now_ms) {
   const std::int64_t time_ms = is_plausible_date(report.time_ms, now_ms) ? report.time_ms : now_ms;
-  if (has_distinct_numbered_stamps(report, known) || !is_plausible_date(known.time_ms, now_ms))
+  if (is_decided_by_stamps(report, known) || !is_plausible_date(known.time_ms, now_ms))
     return time_ms;
   return std::max(time_ms, known.time_ms + 1);
 }

@@ -20,11 +20,11 @@ struct ReportRank {
 
   [[nodiscard]] bool is_numbered() const { return stamp && stamp->session_number != 0; }
   [[nodiscard]] upload::ReportStamp get_highest_stamp() const {
-    return is_numbered() ? std::max(*stamp, superseded_stamp) : superseded_stamp;
+    return stamp ? std::max(*stamp, superseded_stamp) : superseded_stamp;
   }
 };
 
-// Only the stamps decide between two numbered reports, and dates in every other case.
+// Only the stamps decide between two numbered reports.
 bool supersedes_report(const ReportRank& report, const ReportRank& known, std::int64_t now_ms);
 
 // The date for a report that has just arrived. Where dates decide, it follows `known` although

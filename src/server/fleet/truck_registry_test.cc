@@ -60,6 +60,11 @@ TEST(TruckRegistryTest, SendAndAStartingAgentHideOnlyANumberedReportThatIsADayOl
   }
 }
 
+TEST(TruckRegistryTest, StampsWithoutANumberDecideWithinADay) {
+  EXPECT_EQ(select_report({{-600, {{0, 1, true}}}, {0, {{0, 2, true}}}}), 1U);
+  EXPECT_EQ(select_report({{0, {{0, 1, true}}}, {kDaySeconds + 1, {{0, 2, true}}}}), 0U);
+}
+
 TEST(TruckRegistryTest, AnUnnumberedReportAdmitsNoDelayedNumberedOne) {
   TruckRegistry trucks;
   const auto record_report = [&](std::uint64_t backlog_bytes, std::optional<ReportStamp> stamp) {

@@ -78,7 +78,7 @@ class RemoteControl final : public Task {
   control::SettingsTrial trial_;
   control::SpoolLister lister_;
   control::ReportSchedule reports_;
-  control::ReportStamper stamper_;
+  control::ReportStamper stamper_{context_.now, environment_.read_system_time()};
   upload::DocumentAssembler assembler_;
   std::map<std::string, Allowance> allowances_;  // By link.
   upload::Handle last_handle_ = 0;

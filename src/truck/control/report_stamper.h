@@ -11,6 +11,11 @@ namespace haul::control {
 // Performs no I/O and reads no clock. It stores nothing, since a restored state would set it back.
 class ReportStamper {
  public:
+  // `system_time` orders only the provisional stamps of runs that no server has told of each other.
+  ReportStamper(TimePoint now, Duration system_time)
+      : date_offset_ms_((system_time - now.time_since_epoch()) / 1ms),
+        base_stamp_{0, date_offset_ms_, /*is_provisional=*/true} {}
+
   // Each control connection needs a new grant: the truck may have returned to a snapshot.
   void handle_connection(TimePoint now);
   // If it returns a value, the caller must request a session number above that.
@@ -27,7 +32,8 @@ class ReportStamper {
   [[nodiscard]] upload::ReportStamp get_stamp(TimePoint now) const;
 
  private:
-  upload::ReportStamp base_stamp_{.is_provisional = true};
+  std::int64_t date_offset_ms_;  // From the monotonic time.
+  upload::ReportStamp base_stamp_;
   bool is_request_pending_ = false;
   TimePoint request_time_ = kNever;  // Of the next request.
   TimePoint wait_deadline_;

@@ -15,7 +15,7 @@ class ReportStamperTest : public testing::Test {
   }
 
   TimePoint now_ = TimePoint() + 1h;
-  ReportStamper stamper_;
+  ReportStamper stamper_{now_, 5ms};
 };
 
 TEST_F(ReportStamperTest, RequestsOneNumberForEachConnectionAndRepeatsNoReport) {
@@ -41,6 +41,13 @@ TEST_F(ReportStamperTest, ContinuesTheHighestStampWhileGrantsFail) {
   EXPECT_EQ(stamper_.poll_request(now_), 7U);
   EXPECT_TRUE(stamper_.handle_grant(now_, 8));
   EXPECT_TRUE(upload::has_granted_session(stamper_.get_stamp(now_)));
+}
+
+TEST_F(ReportStamperTest, StartsProvisionalStampsAtTheDate) {
+  ReportStamper stamper(now_, 1000s);
+  EXPECT_EQ(stamper.get_stamp(now_ + 1s), (ReportStamp{0, 1'001'000, true}));
+  stamper.handle_highest_stamp(now_, {7, 5});
+  EXPECT_EQ(stamper.get_stamp(now_ + 1s), (ReportStamp{7, 1'001'000, true}));
 }
 
 TEST_F(ReportStamperTest, RejectsANumberThatRestoredServersGrantAgain) {
