@@ -134,17 +134,13 @@ def test_fast_server_keeps_and_delivers_requests(testbed, monkeypatch):
     agent.wait_until_empty()
 
 
-@pytest.mark.parametrize("clock_offset", ["+45d", "-10m"])
-def test_requests_wait_for_a_majority_of_agreeing_clocks(testbed, monkeypatch, clock_offset):
-    servers = wrong_server, peer, stopped_server = start_monitored_cluster(testbed,
-                                                                           is_routable=False)
+def test_requests_wait_for_a_majority_of_agreeing_clocks(testbed, monkeypatch):
+    servers = fast_server, peer, slow_server = start_monitored_cluster(testbed, is_routable=False)
     assert peer.run_admin("request", "--truck", "truck-1", "clip.mp4").returncode == 0
     request_id = json.loads(peer.run_admin("fleet requests", "--json").stdout)["id"]
-    for server in (stopped_server, peer):
-        assert server.process.stop() == 0
-    peer.start()
-    restart_server(wrong_server, monkeypatch, clock_offset, waits_until_ready=False)
-    for server in (wrong_server, peer):
+    restart_server(fast_server, monkeypatch, "+45d")
+    restart_server(slow_server, monkeypatch, "-10m")
+    for server in servers:
         wait_until(lambda server=server: server.run_admin("fleet configuration").returncode == 0,
                    "a majority")
         for command in [("fleet requests",), ("request", "--truck", "truck-1", "other.mp4"),
@@ -157,7 +153,7 @@ def test_requests_wait_for_a_majority_of_agreeing_clocks(testbed, monkeypatch, c
     agent.start()
     wait_until(lambda: "clip.mp4" in peer.run_admin(*LIST_ARGUMENTS).stdout, "the listing")
     assert "received the request" not in agent.process.read_stderr()
-    stopped_server.start()
+    restart_server(slow_server, monkeypatch, "+0m")
     agent.wait_until_empty()
     for server in servers:
         wait_until(lambda server=server: "done" in server.run_admin("fleet requests").stdout,

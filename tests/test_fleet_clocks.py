@@ -16,7 +16,7 @@ pytestmark = pytest.mark.skipif("HAUL_BINARY" in os.environ,
                                 reason="sanitizers allow no preloaded library")
 
 
-def restart_server(server, monkeypatch, clock_offset, waits_until_ready=True):
+def restart_server(server, monkeypatch, clock_offset):
     assert server.process.stop() == 0
     with monkeypatch.context() as environment:
         environment.setenv("LD_PRELOAD", str(FAKETIME_LIBRARY))
@@ -24,8 +24,7 @@ def restart_server(server, monkeypatch, clock_offset, waits_until_ready=True):
         environment.setenv("FAKETIME_DONT_FAKE_MONOTONIC", "1")
         environment.setenv("FAKETIME_FORCE_MONOTONIC_FIX", "0")
         server.start()
-    if waits_until_ready:
-        server.wait_for_metric("ready")
+    server.wait_for_metric("ready")
 
 
 def test_request_outlives_a_clock_that_was_far_ahead(testbed, monkeypatch):

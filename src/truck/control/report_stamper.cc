@@ -47,7 +47,8 @@ bool ReportStamper::handle_grant(TimePoint now, std::uint64_t session_number) {
 bool ReportStamper::handle_highest_stamp(TimePoint now, upload::ReportStamp stamp) {
   stamp.clamp_time();
   if (stamp <= get_stamp(now)) return false;
-  base_stamp_ = {stamp.session_number, std::max(stamp.time_ms + 1 - now.time_since_epoch() / 1ms, date_offset_ms_),
+  base_stamp_ = {stamp.session_number,
+                 std::max(stamp.time_ms + 1 - now.time_since_epoch() / 1ms, date_offset_ms_),
                  /*is_provisional=*/true};
   if (!is_request_pending_ && request_time_ == kNever) request_time_ = now;
   return true;
