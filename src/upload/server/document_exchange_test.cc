@@ -74,5 +74,33 @@ TEST_F(DocumentExchangeTest, RefusesAGapAndAnExcessiveSize) {
   EXPECT_FALSE(exchange_.handle_part({listing_.id, 1, 0, {1, 2}}, kMebibyte, output));
 }
 
+TEST(ReportStampExchangeTest, OnlyATruckThatAsksIsToldOfAHigherStampAndALowerOrder) {
+  const auto order =
+      std::make_shared<TruckDocument>(TruckDocument{{DocumentKind::kListingOrder, 5}});
+  const ServerHooks hooks{
+      .list_documents = [&](const std::string&) { return std::vector<TruckDocumentPtr>{order}; },
+      .find_highest_stamp =
+          [](const std::string&) {
+            return ReportStamp{7, 100};
+          }};
+  for (const bool accepts_stamps : {false, true}) {
+    std::size_t buffered_bytes = 0;
+    DocumentExchange exchange(hooks, "truck", buffered_bytes);
+    exchange.handle_subscription({{{DocumentKind::kListingOrder, 9}}, accepts_stamps});
+    Buffer output;
+    Buffer expected;
+    for (int index = 0; index < 2; ++index) {
+      exchange.compare_stamp(ReportStamp{7, index}, output);
+      exchange.mark_changed();
+      exchange.send_documents(output);
+    }
+    if (accepts_stamps) {
+      append_frame(expected, ServerMessage(HighestStamp{{7, 100}}));
+      append_frame(expected, ServerMessage(split_document(*order).at(0)));
+    }
+    EXPECT_EQ(output, expected);
+  }
+}
+
 }  // namespace
 }  // namespace haul::upload
