@@ -21,3 +21,23 @@ those same replies. A removal commits its tombstone the same way, and fails if a
 
 `resume.m` holds in 589,581 states with a fence and a handoff, and catches eight broken variants. An adoption costs a resumed attempt one round trip and one more sync.
 A first attempt, and one that only reconnects, pay nothing.
+
+## Object Lock
+
+0.2.1 committed the tombstone and then sent a DELETE without a version id. With a lock, `erase` failed, but `get` said that the file did not exist, and a
+[delete marker hid the object](bugs/locked_object_is_hidden.md). A tombstone cannot be taken back, so where the archive may refuse, an intent comes first.
+
+| Option | Result |
+|---|---|
+| Only read the locks before the tombstone | Wrong for a hold that is set meanwhile, and without the permission. It stays as a first step, so that a daily erasure writes no intent for each locked version |
+| An intent for every removal | During an outage of any archive, versions would be unavailable and their disks stay full. A directory, a bucket without Object Lock, and a version without an object while the archive is down take the tombstone at once |
+| Cancel at each refusal | `intent.m`, `CHECK_BEFORE_CANCEL`: a server that crashed had already deleted the object. A cancellation now needs the object to exist |
+| Let a later attempt rely on the object after a cancellation | `CANCELLED_INTENT_COUNTS`: a delayed DELETE then destroys a file that the truck has deleted. That attempt gets an object of its own |
+| Keep intents out of the manifests | A rebuild would restore a version without its object. The cancellation is in a manifest too, or a rebuild would delete the version once the lock has ended |
+| Let the replicas wait as they do for an export | After a crash of the first replica the version stayed unavailable for more than 60 s. They now wait 3 s for each rank |
+
+The object that readers need is deleted last, and of its S3 versions the newest, so a refusal at any point leaves the version readable.
+
+`intent.m` holds in 801 states and catches seven broken variants. Two cases remain, since an S3 request cannot be recalled. A DELETE of a server that then crashes can take
+effect after another server has cancelled the intent (`LATE_DELETE`); the object is then reported as lost. And a PUT that arrives after the tombstone under a default retention stays until that ends.
+Amazon S3 was not tested: its responses are taken from its API reference, and MinIO's from `tests/test_object_lock.py`.

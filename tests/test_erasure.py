@@ -140,30 +140,6 @@ def test_age_of_an_incomplete_version_counts_from_its_last_append(testbed):
     assert list_names(server) == []
 
 
-def test_lists_kept_and_locked_objects_and_finishes_after_the_lock_ends(testbed, s3):
-    s3.client.create_bucket(Bucket="locked", ObjectLockEnabledForBucket=True)
-    tier = IngestTier(testbed, "[export]\n" + s3.get_config(bucket="locked"))
-    [server] = tier.servers
-    export_files(tier, {"kept": 10, "locked": 10, "plain": 10})
-    kept, locked, _ = list_uploads(server)
-    version = {"Bucket": "locked", "Key": PREFIX + locked["export_key"]}
-    version["VersionId"] = s3.client.head_object(**version)["VersionId"]
-    s3.client.put_object_legal_hold(**version, LegalHold={"Status": "ON"})
-    assert server.run_admin("remove", "--truck", "truck-1", "--sha256", kept["sha256"],
-                            "--keep-exported", "kept").returncode == 0
-    for expected_count in (3, 2):
-        lines, _ = run_erase(server, "--truck", "truck-1", "--yes", expected_exit_code=1)
-        assert len(lines) == expected_count
-        assert lines[0]["kept_export_keys"] == [kept["export_key"]]
-        assert locked["export_key"] in lines[1]["error"]
-    hidden_uploads = call_api(server, "/v1/uploads", {"hidden": "true"})["uploads"]
-    assert [upload["removed"] for upload in hidden_uploads] == [True, True]
-    s3.client.put_object_legal_hold(**version, LegalHold={"Status": "OFF"})
-    run_erase(server, "--truck", "truck-1", "--yes")
-    versions = s3.client.list_object_versions(Bucket="locked", Prefix=PREFIX + "truck")["Versions"]
-    assert [version["Key"] for version in versions] == [PREFIX + kept["export_key"]]
-
-
 def test_fails_until_the_archive_has_deleted_the_objects(testbed):
     stub = S3Stub(testbed)
     tier = IngestTier(testbed, make_config(stub))

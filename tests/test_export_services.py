@@ -16,7 +16,7 @@ from harness.export_checks import (check_downloads, check_target, export_files, 
 from harness.export_targets import (ACCESS_KEY_ID, BUCKET, PREFIX, SECRET_ACCESS_KEY,
                                     WebhookReceiver)
 from harness.files import compute_sha256
-from harness.ingest_tier import IngestTier, list_uploads
+from harness.ingest_tier import IngestTier
 from harness.released_data import write_source_file
 from harness.released_rollback import FILE_SIZES
 from harness.releases import extract_archive
@@ -109,21 +109,6 @@ def test_get_takes_an_invalid_range_for_a_truncated_object(testbed, s3):
     s3.replace_object(key, b"")
     result = tier.servers[0].run_admin("get", "--truck", "truck-1", "log")
     assert result.returncode == 1 and "has 0 bytes, expected 1000" in result.stderr
-
-
-def test_exports_to_a_bucket_with_object_lock_and_names_what_it_cannot_delete(testbed, s3):
-    s3.client.create_bucket(Bucket="locked", ObjectLockEnabledForBucket=True)
-    s3.client.put_object_lock_configuration(Bucket="locked", ObjectLockConfiguration={
-        "ObjectLockEnabled": "Enabled",
-        "Rule": {"DefaultRetention": {"Mode": "COMPLIANCE", "Days": 1}}})
-    tier = IngestTier(testbed, '[export]\npart_size = "5MiB"\n' + s3.get_config(bucket="locked"))
-    export_files(tier, SIZES)
-    for upload in list_uploads(tier.servers[0]):
-        assert s3.client.head_object(Bucket="locked", Key=PREFIX + upload["export_key"],
-                                     ChecksumMode="ENABLED")["ChecksumSHA256"]
-        result = tier.servers[0].run_admin("remove", "--truck", "truck-1", "--sha256",
-                                           upload["sha256"], upload["name"])
-        assert result.returncode == 1 and upload["export_key"] in result.stderr
 
 
 def test_objects_and_events_carry_the_recording_time(testbed, s3):

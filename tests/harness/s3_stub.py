@@ -161,6 +161,8 @@ class S3Stub:
             return Response(body=b"<ListMultipartUploadsResult/>")
         if not request.key and "versions" in request.query:
             return Response(body=b"<ListVersionsResult/>")
+        if not request.key and "object-lock" in request.query:
+            return make_error(404, "ObjectLockConfigurationNotFoundError")
         if not request.key:
             return self._list_objects(request.query)
         if "uploads" in request.query:

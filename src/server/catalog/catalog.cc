@@ -34,6 +34,7 @@ CatalogEntry make_catalog_entry(const upload::VersionKey& key, const storage::Up
       .modification_time_ns = state.modification_time_ns,
       .ordinal = state.latest_attempt.ordinal,
       .recording_start_ns = state.recording_start_ns};
+  entry.is_being_removed = state.has_pending_intent();
   if (state.is_complete()) {
     entry.committed_offset = entry.size;
     entry.modification_time_ns = state.get_saved_modification_time_ns();
@@ -71,6 +72,10 @@ Expected<CatalogEntry> select_version(const VersionQuery& query,
   if (best == nullptr) {
     return make_error(ErrorCause::kNotFound, "{} does not exist", describe_filter(query.filter));
   }
+  if (best->is_being_removed) {
+    return make_error(ErrorCause::kUnavailable, "{} is being removed, unless its object is locked",
+                      describe_filter(query.filter));
+  }
   if (!best->is_complete() && !query.allow_partial) {
     return make_error(ErrorCause::kNotFound, "{} is incomplete: {} of {} bytes are committed",
                       describe_filter(query.filter), best->committed_offset, best->size);
@@ -98,6 +103,7 @@ bool includes_history(const storage::UploadState& local, const storage::UploadSt
   };
   return local.latest_attempt >= archived.latest_attempt &&
          local.removed_attempt >= archived.removed_attempt &&
+         (local.is_removed() || local.removal_intent >= archived.removal_intent) &&
          get_completed_attempt(local) >= get_completed_attempt(archived) &&
          (local.is_removed() || local.get_known_size() >= archived.get_known_size());
 }

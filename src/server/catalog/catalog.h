@@ -2,6 +2,7 @@
 #pragma once
 
 #include "server/catalog/age_limit.h"
+#include "server/catalog/lock_report.h"
 #include "server/storage/callback.h"
 #include "server/storage/upload_state.h"
 
@@ -35,6 +36,7 @@ struct CatalogEntry {
   std::int64_t append_unix_seconds = 0;
   std::int64_t recording_start_ns = 0;     // As in UploadState.
   std::chrono::milliseconds proven_age{};  // Only with ListQuery::includes_hidden.
+  bool is_being_removed = false;           // Its objects may already be deleted. See RemovalIntent.
 
   [[nodiscard]] bool is_complete() const { return completion_sequence > 0; }
   [[nodiscard]] SaveTime get_save_time() const {
@@ -112,8 +114,10 @@ class Catalog {
                          Callback<SharedBytes> callback) = 0;
   virtual void list_uploads(ListQuery query, Callback<ListPage> callback) = 0;
   // Commits a tombstone for each matching version, complete or not, and then deletes its objects.
-  // After a failure either step may have happened; repeat the call to finish it.
+  // After a failure either step may have happened; repeat the call to finish it. A version with a
+  // locked object stays, and the call fails with kPermissionDenied.
   virtual void remove_versions(RemoveQuery query, Callback<RemoveResult> callback) = 0;
+  virtual void check_locks(upload::VersionKey key, Callback<LockReport> callback) = 0;
 };
 
 CatalogEntry make_catalog_entry(const upload::VersionKey& key, const storage::UploadState& state,

@@ -3,6 +3,7 @@
 
 #include <set>
 
+#include "server/catalog/lock_report.h"
 #include "server/storage/callback.h"
 #include "server/storage/upload_state.h"
 
@@ -60,6 +61,12 @@ class Archive {
   virtual void read_object(upload::VersionKey key, storage::ExportRecord object,
                            std::uint64_t offset, bool is_seal_compared,
                            Callback<SharedBytes> callback) = 0;
+  // Of the recorded objects that a removal would delete.
+  virtual void check_locks(Version version, Callback<LockReport> callback) = 0;
+  // Deletes the objects of a pending storage::RemovalIntent, and returns the tombstone that the
+  // caller must commit. If the intent is cancelled instead, it fails: with kPermissionDenied for a
+  // lock. After any other failure, the replicas continue.
+  virtual void apply_intent(Version version, Callback<storage::UploadState> callback) = 0;
   // Called after the commit of a tombstone. Writes its manifest, reads the versions again, and
   // deletes the objects that no tombstone keeps. Returns the keys of those that one does.
   virtual void delete_objects(upload::VersionKey key,

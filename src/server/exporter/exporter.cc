@@ -9,6 +9,7 @@
 #include "server/exporter/work/backlog_scan.h"
 #include "server/exporter/work/content_checker.h"
 #include "server/exporter/work/object_check.h"
+#include "server/exporter/work/removal_intent.h"
 #include "server/exporter/work/version_purge.h"
 #include "server/exporter/work/work_planner.h"
 
@@ -89,6 +90,15 @@ class StoreExporter final : public Exporter {
     if (!context_.target) return post_result(callback, make_missing_target_error(object.key));
     read_recorded_object(context_, reader_, std::move(key), std::move(object), offset,
                          is_seal_compared, std::move(callback));
+  }
+
+  void check_locks(catalog::Version version, Callback<catalog::LockReport> callback) override {
+    check_version_locks(context_, version, std::move(callback));
+  }
+
+  void apply_intent(catalog::Version version, Callback<storage::UploadState> callback) override {
+    HAUL_CHECK(context_.target);
+    apply_removal_intent(context_, manifests_, std::move(version), std::move(callback));
   }
 
   void delete_objects(upload::VersionKey key,

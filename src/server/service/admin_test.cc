@@ -52,6 +52,10 @@ class MemoryCatalog final : public catalog::Catalog {
                        catalog::Callback<catalog::RemoveResult> callback) override {
     callback(make_error(ErrorCause::kUnavailable, "unavailable"));
   }
+  void check_locks(upload::VersionKey /*key*/,
+                   catalog::Callback<catalog::LockReport> callback) override {
+    callback(catalog::LockReport{});
+  }
 };
 
 class AdminTest : public testing::Test {

@@ -185,6 +185,12 @@ void UploadState::record_append(std::uint64_t size, std::int64_t unix_seconds) {
   last_append = std::max(last_append, {latest_attempt, size, unix_seconds});
 }
 
+UploadState UploadState::make_intent() const {
+  const bool is_pending = has_pending_intent() && removal_intent.attempt == latest_attempt;
+  return {.latest_attempt = latest_attempt,
+          .removal_intent = {latest_attempt, removal_intent.number + (is_pending ? 0 : 1)}};
+}
+
 UploadState UploadState::make_tombstone(bool keeps_objects) const {
   Attempt covered = latest_attempt;
   // Replicas may have migrated one generation with different completion sequence numbers.

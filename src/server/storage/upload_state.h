@@ -194,6 +194,8 @@ struct UploadState {
   // Precedes add_synced_size() for new bytes. Repair, which stays within the known size, is no
   // append.
   void record_append(std::uint64_t size, std::int64_t unix_seconds);
+  // A state with a pending intent for the attempts up to latest_attempt.
+  [[nodiscard]] UploadState make_intent() const;
   // A state that covers exactly the attempts up to latest_attempt.
   [[nodiscard]] UploadState make_tombstone(bool keeps_objects) const;
 

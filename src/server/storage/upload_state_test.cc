@@ -13,6 +13,7 @@ UploadState draw_state(RandomSource& random) {
   const auto draw_attempt = [&] { return Attempt{{random.draw_below(4)}, random.draw_below(3)}; };
   UploadState state{.latest_attempt = draw_attempt(), .expected_size = random.draw_below(3)};
   state.fenced_attempt = draw_attempt();
+  state.removal_intent = {draw_attempt(), random.draw_below(3), random.draw_bool(0.5)};
   state.former_holders = {{random.draw_below(2), random.draw_below(3)}};
   state.record_append(random.draw_below(4), random.draw_u32() % 3);
   state.add_synced_size(random.draw_below(4));

@@ -31,6 +31,16 @@ void degrade_archive(SimulatedArchive& archive, FaultTimeline& timeline) {
                        [&archive] { archive.get_conditions() = {}; });
 }
 
+void lock_objects(SimulatedArchive& archive, FaultTimeline& timeline) {
+  const std::vector<std::string> keys = archive.list_data_keys();
+  const auto set_locks = [&archive, keys](bool is_locked) {
+    for (const std::string& key : keys) archive.set_lock(key, is_locked);
+  };
+  set_locks(true);
+  timeline.begin_fault(fmt::format("the archive locks its {} objects", keys.size()),
+                       std::bind_front(set_locks, false));
+}
+
 void degrade_webhook(SimulatedWebhook& webhook, FaultTimeline& timeline) {
   webhook.set_failure_probability(draw_choice(timeline.get_random(), {0.3, 1.0}));
   timeline.begin_fault("the webhook fails", [&webhook] { webhook.set_failure_probability(0); });
@@ -42,8 +52,13 @@ std::vector<FaultInjector> list_archive_faults(SimulatedCluster& cluster, FaultT
   if (!cluster.get_shape().has_archive) return {};
   const auto damage = [&] { damage_objects(cluster.get_archive(), timeline); };
   const auto degrade = [&] { degrade_archive(cluster.get_archive(), timeline); };
-  return {damage,  damage,  degrade,
-          degrade, degrade, [&] { degrade_webhook(cluster.get_webhook(), timeline); }};
+  std::vector<FaultInjector> faults{
+      damage,  damage,  degrade,
+      degrade, degrade, [&] { degrade_webhook(cluster.get_webhook(), timeline); }};
+  if (cluster.get_shape().archive_features.has_locks) {
+    faults.insert(faults.end(), 4, [&] { lock_objects(cluster.get_archive(), timeline); });
+  }
+  return faults;
 }
 
 }  // namespace haul::simulation

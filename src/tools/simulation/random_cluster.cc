@@ -54,6 +54,8 @@ ClusterShape draw_shape(std::uint64_t seed) {
                      .commit_check_probability = 0.03};
   shape.has_clock_faults = random.draw_bool(0.4);
   shape.erasure_probability = draw_choice(random, {0.0, 0.05, 0.3});
+  shape.archive_features.has_locks = random.draw_bool(0.5);
+  shape.archive_features.reports_locks = random.draw_bool(0.5);
   return shape;
 }
 

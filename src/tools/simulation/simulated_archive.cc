@@ -80,9 +80,7 @@ class SimulatedArchive::Client final : public exporter::Target {
   void head_object(std::string key, Callback<exporter::ObjectInfo> callback) override {
     if (archive_.conditions_.holds_head_replies && is_data_key(key) &&
         archive_.present_objects_.contains(key)) {
-      callback = [&archive = archive_, executor = executor_, callback](auto result) {
-        archive.held_requests_.emplace_back([=] { executor([=] { callback(result); }); });
-      };
+      callback = hold_reply(std::move(callback));
     }
     send_request(key, false, std::move(callback),
                  [key, id = reader_id_](SimulatedArchive& archive) {
@@ -110,14 +108,29 @@ class SimulatedArchive::Client final : public exporter::Target {
   }
 
   void delete_object(std::string key, Callback<> callback) override {
-    send_request(key, archive_.conditions_.holds_deletes, std::move(callback),
-                 [key](SimulatedArchive& archive) {
-                   if (is_data_key(key) && archive.present_objects_.contains(key)) {
-                     archive.observer_(*archive.present_objects_.at(key));
-                   }
-                   archive.end_object(key, false);
-                   return Expected<>();
-                 });
+    if (archive_.conditions_.holds_delete_replies) callback = hold_reply(std::move(callback));
+    // A DELETE that is delayed beyond a lock's end is the limit LATE_DELETE of models/intent.m.
+    send_request(
+        key, archive_.conditions_.holds_deletes, std::move(callback),
+        [key, was_locked = archive_.is_locked(key)](SimulatedArchive& archive) -> Expected<> {
+          if (was_locked || archive.is_locked(key)) {
+            return make_error(ErrorCause::kPermissionDenied, "object {} is locked", key);
+          }
+          if (is_data_key(key) && archive.present_objects_.contains(key)) {
+            archive.observer_(*archive.present_objects_.at(key));
+          }
+          archive.end_object(key, false);
+          return Expected<>();
+        });
+  }
+
+  [[nodiscard]] bool may_have_locks() const override { return archive_.features_.has_locks; }
+
+  void check_lock(std::string key, Callback<catalog::LockStatus> callback) override {
+    send_request(key, false, std::move(callback), [key](SimulatedArchive& archive) {
+      if (!archive.features_.reports_locks) return catalog::LockStatus::kUnknown;
+      return archive.is_locked(key) ? catalog::LockStatus::kLocked : catalog::LockStatus::kUnlocked;
+    });
   }
 
   void list_objects(std::string prefix, std::string after,
@@ -142,6 +155,14 @@ class SimulatedArchive::Client final : public exporter::Target {
   }
 
  private:
+  template <typename Value>
+  Callback<Value> hold_reply(Callback<Value> callback) {
+    return
+        [&archive = archive_, executor = executor_, callback = std::move(callback)](auto result) {
+          archive.held_requests_.emplace_back([=] { executor([=] { callback(result); }); });
+        };
+  }
+
   [[nodiscard]] bool is_write_held(const std::string& key) const {
     return archive_.conditions_.holds_writes && is_data_key(key);
   }
@@ -193,7 +214,8 @@ std::unique_ptr<exporter::Target> SimulatedArchive::create_target(std::uint64_t 
 }
 
 void SimulatedArchive::release_requests() {
-  conditions_.holds_writes = conditions_.holds_deletes = conditions_.holds_head_replies = false;
+  conditions_.holds_writes = conditions_.holds_deletes = conditions_.holds_head_replies =
+      conditions_.holds_delete_replies = false;
   for (const auto& request : std::exchange(held_requests_, {})) request();
 }
 
@@ -203,6 +225,19 @@ std::vector<std::string> SimulatedArchive::list_data_keys() const {
     if (is_data_key(key)) keys.push_back(key);
   }
   return keys;
+}
+
+void SimulatedArchive::set_lock(const std::string& key, bool is_locked) {
+  HAUL_CHECK(features_.has_locks);
+  if (is_locked) {
+    locked_keys_.insert(key);
+  } else {
+    locked_keys_.erase(key);
+  }
+}
+
+bool SimulatedArchive::is_locked(const std::string& key) const {
+  return locked_keys_.contains(key) && present_objects_.contains(key);
 }
 
 void SimulatedArchive::lose_object(const std::string& key) { end_object(key, true); }

@@ -16,6 +16,8 @@ using ProcessExecutor = std::function<void(std::function<void()>)>;
 struct ArchiveFeatures {
   bool echoes_checksums = true;
   bool has_reliable_tags = true;  // False, as for a directory: an altered object keeps its tag.
+  bool has_locks = false;
+  bool reports_locks = true;  // False: the servers lack the permission to read them.
 };
 
 // May change at any time. The probabilities are per request.
@@ -28,6 +30,7 @@ struct ArchiveConditions {
   // These hold requests for file content, or their replies, until release_requests().
   bool holds_writes = false;
   bool holds_deletes = false;
+  bool holds_delete_replies = false;
   bool holds_head_replies = false;
 };
 
@@ -59,6 +62,8 @@ class SimulatedArchive {
 
   // The present objects with file content, without manifests and other metadata.
   [[nodiscard]] std::vector<std::string> list_data_keys() const;
+  // Refuses the deletion of the object. Requires ArchiveFeatures::has_locks.
+  void set_lock(const std::string& key, bool is_locked);
   void lose_object(const std::string& key);
   void alter_object(const std::string& key);
   // Every object, present or not, that consists of at least `size` leading bytes of the version.
@@ -68,6 +73,7 @@ class SimulatedArchive {
  private:
   class Client;
 
+  [[nodiscard]] bool is_locked(const std::string& key) const;
   Expected<ArchivedObject*> inspect_object(const std::string& key, std::uint64_t reader_id);
   Expected<Buffer> receive_payload(const exporter::Payload& payload);
   exporter::WriteResult write_object(const exporter::ObjectHeader& header, Buffer content,
@@ -82,6 +88,7 @@ class SimulatedArchive {
   std::vector<std::unique_ptr<ArchivedObject>> all_objects_;
   std::map<std::string, ArchivedObject*> present_objects_;
   std::map<std::string, std::map<std::size_t, Buffer>> multipart_uploads_;
+  std::set<std::string> locked_keys_;
   std::vector<std::function<void()>> held_requests_;
 };
 

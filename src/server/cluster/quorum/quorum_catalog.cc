@@ -161,10 +161,29 @@ void QuorumCatalog::remove_versions(catalog::RemoveQuery query,
   });
 }
 
+void QuorumCatalog::check_locks(VersionKey key, Callback<catalog::LockReport> callback) {
+  context_.post_event([this, key = std::move(key), callback = std::move(callback)] {
+    if (context_.archive == nullptr) return callback(catalog::LockReport{});
+    const auto select_goal = [key](const VersionKey& other, const UploadState&) {
+      return other == key ? std::optional(SyncGoal::kState) : std::nullopt;
+    };
+    list_versions(context_, key.truck, key.name, select_goal,
+                  [this, key, callback](const Expected<VersionPage>& page) {
+                    if (!page) return callback(make_unexpected(page.error()));
+                    const UploadState state = page->versions.empty()
+                                                  ? UploadState{}
+                                                  : page->versions.front().committed.state;
+                    context_.archive->check_locks({key, state}, context_.defer_callback(callback));
+                  });
+  });
+}
+
 void QuorumCatalog::read_versions(VersionKey key, std::optional<Sha256Digest> sha256,
                                   Callback<std::vector<catalog::SizedVersion>> callback) {
   context_.post_event([this, key = std::move(key), sha256, callback = std::move(callback)] {
     const auto select_goal = [key, sha256](const VersionKey& other, const UploadState& state) {
+      // Unreadable bytes must not delay their own removal.
+      if (other == key && state.has_pending_intent()) return std::optional(SyncGoal::kState);
       return require_bytes_if(
           other == key ||
           (sha256 && catalog::make_catalog_entry(other, state, 0).sha256 == sha256));

@@ -1,5 +1,7 @@
 #include "server/cluster/quorum/removal.h"
 
+#include <fmt/ranges.h>
+
 #include "server/cluster/core/wall_clocks.h"
 #include "server/cluster/quorum/list_operation.h"
 
@@ -64,7 +66,7 @@ class Removal : public std::enable_shared_from_this<Removal> {
                                   "it from; use --keep-exported to remove only the servers' copies",
                                   describe_filter(query_.filter), context_.config.name));
     }
-    commit_tombstone(0);
+    check_locks(0);
   }
 
   [[nodiscard]] bool meets_age_limit(const ListedVersion& version) const {
@@ -108,6 +110,60 @@ class Removal : public std::enable_shared_from_this<Removal> {
                     if (!result) return self->callback_(make_unexpected(result.error()));
                     self->read_versions();
                   });
+  }
+
+  void check_locks(std::size_t index) {
+    if (index == versions_.size()) return commit_tombstone(0);
+    const UploadState& state = versions_[index].committed.state;
+    if (context_.archive == nullptr || query_.keep_exported || !state.is_live() ||
+        !(state.is_complete() || has_deletable_object(state))) {
+      return check_locks(index + 1);
+    }
+    context_.archive->check_locks({versions_[index].key, state},
+                                  context_.defer_callback(std::bind_front(
+                                      &Removal::handle_locks, shared_from_this(), index)));
+  }
+
+  void handle_locks(std::size_t index, const Expected<catalog::LockReport>& report) {
+    const ListedVersion& version = versions_[index];
+    // An outage of the archive must not keep the servers from freeing what they alone hold.
+    if (report ? report->status == catalog::LockStatus::kUnsupported
+               : !has_deletable_object(version.committed.state)) {
+      return check_locks(index + 1);
+    }
+    if (report && report->status == catalog::LockStatus::kLocked) {
+      return skip_version(index, {ErrorCause::kPermissionDenied,
+                                  fmt::format("{} stays, since the archive has locked {}",
+                                              storage::describe_upload(version.key),
+                                              fmt::join(report->locked_keys, ", "))});
+    }
+    const UploadState state =
+        merge_states(version.committed.state, version.committed.state.make_intent());
+    commit_state(context_, version.key, state,
+                 [self = shared_from_this(), index, state, report](const Expected<>& result) {
+                   if (!result) return self->skip_version(index, result.error());
+                   // The replicas continue once the archive answers.
+                   if (!report) return self->skip_version(index, report.error());
+                   self->apply_intent(index, state);
+                 });
+  }
+
+  void apply_intent(std::size_t index, const UploadState& state) {
+    context_.archive->apply_intent(
+        {versions_[index].key, state},
+        context_.defer_callback(
+            [self = shared_from_this(), index](const Expected<UploadState>& tombstone) {
+              if (!tombstone) return self->skip_version(index, tombstone.error());
+              UploadState& own_state = self->versions_[index].committed.state;
+              own_state = merge_states(own_state, *tombstone);
+              self->check_locks(index + 1);
+            }));
+  }
+
+  void skip_version(std::size_t index, Error error) {
+    failure_ = std::move(error);
+    versions_.erase(versions_.begin() + static_cast<std::ptrdiff_t>(index));
+    check_locks(index);
   }
 
   // Every tombstone precedes the first deletion, since the versions may share a key.

@@ -1,4 +1,5 @@
-// An operator's `remove`: commits tombstones, and then has the archive delete the objects.
+// An operator's `remove`: commits tombstones, and then has the archive delete the objects. If the
+// archive may refuse that for a lock, an intent and the deletion precede the tombstone.
 #pragma once
 
 #include "server/catalog/catalog.h"

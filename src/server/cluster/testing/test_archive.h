@@ -35,6 +35,14 @@ class TestArchive final : public catalog::Archive {
                     catalog::ProgressObserver observer, storage::Callback<> callback) override;
   void read_object(upload::VersionKey key, storage::ExportRecord object, std::uint64_t offset,
                    bool is_seal_compared, storage::Callback<SharedBytes> callback) override;
+  void check_locks(catalog::Version /*version*/,
+                   storage::Callback<catalog::LockReport> callback) override {
+    callback(catalog::LockReport{});
+  }
+  void apply_intent(catalog::Version /*version*/,
+                    storage::Callback<storage::UploadState> callback) override {
+    callback(make_error(ErrorCause::kFailed, "this archive has no locks"));
+  }
   void delete_objects(upload::VersionKey key,
                       storage::Callback<std::vector<std::string>> callback) override;
   void list_clusters(storage::Callback<std::vector<catalog::ArchivedCluster>> callback) override;

@@ -13,7 +13,8 @@ constexpr Duration kLossRetryInterval = 5s;
 
 void LossReporter::report_loss(const Loss& loss) {
   const auto handle_version = [this, loss](const Expected<CommittedVersion>& committed) {
-    if (!committed && committed.error().is_temporary()) {
+    if (committed ? committed->version.state.has_pending_intent()
+                  : committed.error().is_temporary()) {
       unconfirmed_losses_.insert_or_assign(loss.object.key, loss);
     } else if (!committed || !committed->version.state.is_covered(loss.object.attempt)) {
       const std::uint64_t key_hash = absl::HashOf(loss.object.key);

@@ -97,8 +97,14 @@ class Target {
     get_object(std::move(key), offset, length, std::move(callback));
   }
   // Deletes its noncurrent versions and unfinished writes too. Succeeds if the object does not
-  // exist, and fails with ErrorCause::kPermissionDenied if it is locked.
+  // exist, and fails with ErrorCause::kPermissionDenied if it is locked, which leaves it readable.
   virtual void delete_object(std::string key, Callback<> callback) = 0;
+  [[nodiscard]] virtual bool may_have_locks() const { return false; }
+  // Of all versions of the object. An empty `key` asks only whether the status is kUnsupported.
+  // Precondition: may_have_locks().
+  virtual void check_lock(std::string /*key*/, Callback<catalog::LockStatus> /*callback*/) {
+    HAUL_CHECK(may_have_locks());
+  }
   // The keys that start with `prefix` and are greater than `after`.
   virtual void list_objects(std::string prefix, std::string after, Callback<KeyPage> callback) = 0;
   // As list_objects(), for a caller that needs one key. A whole page can take S3 seconds.

@@ -85,8 +85,10 @@ const ExportRecord* find_export_record(const UploadState& state, const std::stri
 const ExportRecord* find_covering_object(const UploadState& state, const storage::Copy& copy) {
   const auto object = std::ranges::find_if(state.exports, [&](const ExportRecord& candidate) {
     return candidate.status == ObjectStatus::kVerified && !state.is_covered(candidate.attempt) &&
-           (state.is_complete() ? has_sealed_content(state, candidate)
-                                : has_prefix(candidate, copy));
+           (state.is_complete()
+                ? has_sealed_content(state, candidate) &&
+                      !state.is_endangered(candidate, state.completions.back().attempt)
+                : has_prefix(candidate, copy));
   });
   return object == state.exports.end() ? nullptr : &*object;
 }
@@ -135,17 +137,19 @@ bool is_key_reused(const CommittedVersion& committed, const std::string& object_
 
 ExportRecord plan_complete_object(const KeyLayout& layout, const CommittedVersion& committed) {
   const auto& [key, state] = committed.version;
+  const storage::Attempt& attempt = state.completions.back().attempt;
   // Consumers know the key of a lost object, so it is written there again.
   for (ExportRecord object : state.exports) {
-    if (state.is_covered(object.attempt) || !has_sealed_content(state, object)) continue;
+    if (state.is_covered(object.attempt) || !has_sealed_content(state, object) ||
+        state.is_endangered(object, attempt))
+      continue;
     ++object.revision;
     object.status = ObjectStatus::kVerified;
     return object;
   }
-  const storage::Attempt& attempt = state.completions.back().attempt;
   // Only a tombstone from format 1 precedes a migrated attempt, and that deletes nothing.
   const bool is_only_version =
-      committed.siblings.empty() &&
+      committed.siblings.empty() && !state.is_endangered({}, attempt) &&
       (!state.removed_attempt.is_set() ||
        (is_migrated(attempt) && state.kept_attempt == state.removed_attempt));
   return {.key = is_only_version

@@ -94,13 +94,15 @@ void S3Client::send_request(S3Request request, Callback<HttpResponse> callback) 
                                    const Expected<S3Credentials>& credentials) mutable {
     if (!credentials) return finish(make_unexpected(credentials.error()));
     const bool is_post = request.http.method == "POST";
-    http_.send_request(
-        sign_request(std::move(request), *credentials),
-        [this, is_post, credentials, finish = std::move(finish)](Expected<HttpResponse> response) {
-          const Expected<> result =
-              response ? check_response(*response, is_post, *credentials) : Expected<>();
-          finish(result ? std::move(response) : make_unexpected(result.error()));
-        });
+    std::set<long> statuses = std::move(request.accepted_statuses);
+    http_.send_request(sign_request(std::move(request), *credentials),
+                       [this, is_post, statuses = std::move(statuses), credentials,
+                        finish = std::move(finish)](Expected<HttpResponse> response) {
+                         const Expected<> result =
+                             response ? check_response(*response, is_post, statuses, *credentials)
+                                      : Expected<>();
+                         finish(result ? std::move(response) : make_unexpected(result.error()));
+                       });
   });
 }
 
@@ -125,6 +127,7 @@ HttpRequest S3Client::sign_request(S3Request request, const S3Credentials& crede
 }
 
 Expected<> S3Client::check_response(const HttpResponse& response, bool is_post,
+                                    const std::set<long>& accepted_statuses,
                                     const S3Credentials& credentials) {
   // CompleteMultipartUpload, a POST, can report an error in the body of a 200 response.
   if (response.status == 412 || (response.is_success() && !is_post)) return {};
@@ -132,6 +135,7 @@ Expected<> S3Client::check_response(const HttpResponse& response, bool is_post,
   if (response.is_success() && code.empty()) return {};
   const bool may_refresh =
       is_credential_error(code) && credentials_.invalidate_credentials(credentials);
+  if (!may_refresh && accepted_statuses.contains(response.status)) return {};
   const std::string text = code + " " + find_xml_value(response.body, "Message");
   return make_error(may_refresh ? ErrorCause::kUnavailable : classify_error(response, code),
                     "HTTP {} {}", response.status,

@@ -1,6 +1,8 @@
 // Signed requests to one S3 bucket, with path-style addresses, and the causes of their errors.
 #pragma once
 
+#include <set>
+
 #include "server/exporter/io/credential_cache.h"
 #include "server/exporter/io/http_client.h"
 
@@ -11,6 +13,7 @@ struct S3Request {
   std::map<std::string, std::string> query;
   HttpRequest http;  // Without the URL, the signer and the CA file.
   Sha256Digest body_sha256 = compute_sha256({});
+  std::set<long> accepted_statuses;  // No errors either, unless the credentials have expired.
 };
 
 class S3Client {
@@ -25,6 +28,7 @@ class S3Client {
  private:
   [[nodiscard]] HttpRequest sign_request(S3Request request, const S3Credentials& credentials) const;
   Expected<> check_response(const HttpResponse& response, bool is_post,
+                            const std::set<long>& accepted_statuses,
                             const S3Credentials& credentials);
 
   S3Config config_;

@@ -3,6 +3,8 @@
 #include <deque>
 #include <pugixml.hpp>
 
+#include "server/exporter/io/s3_versions.h"
+
 namespace haul::exporter {
 namespace {
 
@@ -11,62 +13,51 @@ class ObjectDeletion : public std::enable_shared_from_this<ObjectDeletion> {
   ObjectDeletion(S3Client& client, std::string key, Callback<> callback)
       : client_(client), key_(std::move(key)), callback_(std::move(callback)) {}
 
-  // In a versioned bucket this only adds a delete marker. Not every server reports that while
-  // versioning is suspended, so the versions are listed in any case.
-  void delete_current_version() {
+  // In a versioned bucket, a DELETE without a version id would hide a locked object behind a
+  // marker.
+  void inspect_object() {
+    client_.send_request(make_version_probe(key_),
+                         [this, self = shared_from_this()](const Expected<HttpResponse>& response) {
+                           if (!response && response.error().is_temporary()) {
+                             return callback_(make_unexpected(response.error()));
+                           }
+                           needs_list_ = !response || reports_versioning(*response);
+                           !needs_list_ && response->is_success() ? delete_unversioned_object()
+                                                                  : list_versions();
+                         });
+  }
+
+ private:
+  // Not every server reports versioning while it is suspended, so the versions are listed anyway.
+  void delete_unversioned_object() {
     client_.send_request({.key = key_, .http = {.method = "DELETE"}},
                          [this, self = shared_from_this()](const Expected<HttpResponse>& response) {
                            if (!response && response.error().cause != ErrorCause::kNotFound) {
                              return callback_(make_unexpected(response.error()));
                            }
-                           is_versioned_ = response && reports_versioning(*response);
+                           needs_list_ = response && reports_versioning(*response);
                            list_versions();
                          });
   }
 
- private:
-  static bool reports_versioning(const HttpResponse& response) {
-    return response.get_header("x-amz-delete-marker") == "true" ||
-           !response.get_header("x-amz-version-id").empty();
-  }
-
-  // The key sorts before all others that start with it, so its versions begin the first page.
   void list_versions() {
-    client_.send_request({.query = {{"prefix", client_.get_prefix() + key_}, {"versions", ""}},
-                          .http = {.method = "GET"}},
-                         [this, self = shared_from_this()](const Expected<HttpResponse>& response) {
-                           handle_versions(response);
-                         });
+    list_object_versions(client_, key_,
+                         std::bind_front(&ObjectDeletion::handle_versions, shared_from_this()));
   }
 
-  // A bucket without versioning needs neither the permission nor the operation.
-  void handle_versions(const Expected<HttpResponse>& response) {
-    const Expected<> result =
-        response.and_then([this](const HttpResponse& page) { return parse_versions(page); });
-    if (result) return delete_next_version();
-    // A server may also ignore the parameter, and list the current objects.
-    const bool is_unsupported = response ? !find_xml_value(response->body, "IsTruncated").empty()
-                                         : !result.error().is_temporary();
-    callback_(is_unsupported && !is_versioned_ ? Expected<>() : result);
-  }
-
-  // Puts the delete markers last, so that a locked version does not become current again.
-  Expected<> parse_versions(const HttpResponse& response) {
-    pugi::xml_document document;
-    const bool is_well_formed = document.load_buffer(response.body.data(), response.body.size());
-    const pugi::xml_node result = document.child("ListVersionsResult");
-    if (!is_well_formed || !result) {
-      return make_error(ErrorCause::kUnavailable,
-                        "the S3 response for '{}' has no valid ListVersionsResult", key_);
+  // The newest version and the markers are last, so a refusal leaves what readers see unchanged.
+  void handle_versions(Expected<VersionList> list) {
+    // A bucket without versioning needs neither the permission nor the operation.
+    if (!list && !needs_list_ && !list.error().is_temporary()) return callback_({});
+    if (!list) return callback_(make_unexpected(list.error()));
+    may_have_more_versions_ = list->is_truncated;
+    version_ids_.assign(list->object_ids.begin(), list->object_ids.end());
+    if (may_have_more_versions_ && version_ids_.size() > 1) {
+      version_ids_.pop_back();
+    } else {
+      version_ids_.insert(version_ids_.end(), list->marker_ids.begin(), list->marker_ids.end());
     }
-    for (const char* element : {"Version", "DeleteMarker"}) {
-      for (const pugi::xml_node version : result.children(element)) {
-        if (version.child_value("Key") != client_.get_prefix() + key_) continue;
-        version_ids_.emplace_back(version.child_value("VersionId"));
-      }
-    }
-    may_have_more_versions_ = !version_ids_.empty() && result.child("IsTruncated").text().as_bool();
-    return {};
+    delete_next_version();
   }
 
   void delete_next_version() {
@@ -88,7 +79,7 @@ class ObjectDeletion : public std::enable_shared_from_this<ObjectDeletion> {
   std::string key_;
   Callback<> callback_;
   std::deque<std::string> version_ids_;
-  bool is_versioned_ = false;
+  bool needs_list_ = false;
   bool may_have_more_versions_ = false;
 };
 
@@ -128,7 +119,7 @@ void delete_all_versions(S3Client& client, const std::string& key, const Callbac
   const auto delete_parts = [&client, key, callback](const Expected<>& result) {
     result ? abort_uploads(client, key, callback) : callback(result);
   };
-  std::make_shared<ObjectDeletion>(client, key, delete_parts)->delete_current_version();
+  std::make_shared<ObjectDeletion>(client, key, delete_parts)->inspect_object();
 }
 
 }  // namespace haul::exporter

@@ -9,6 +9,7 @@
 #include "server/exporter/io/progress_relay.h"
 #include "server/exporter/io/s3_client.h"
 #include "server/exporter/io/s3_deletion.h"
+#include "server/exporter/io/s3_locks.h"
 
 namespace haul::exporter {
 namespace {
@@ -149,11 +150,13 @@ class S3Target final : public Target {
     S3Request request = make_put_request(header, std::move(payload));
     add_metadata(request, header);
     add_condition(request, header);
-    send_request(std::move(request), std::move(callback),
-                 [key = header.key, sha256](const HttpResponse& response) -> Expected<WriteResult> {
-                   if (!response.is_success()) return WriteResult();
-                   return parse_put_response(response, key, sha256);
-                 });
+    send_request(
+        std::move(request), std::move(callback),
+        [this, key = header.key, sha256](const HttpResponse& response) -> Expected<WriteResult> {
+          if (!response.is_success()) return WriteResult();
+          locks_.note_write(response);
+          return parse_put_response(response, key, sha256);
+        });
   }
 
   void start_multipart(ObjectHeader header, Callback<std::string> callback) override {
@@ -236,6 +239,12 @@ class S3Target final : public Target {
     delete_all_versions(client_, key, callback);
   }
 
+  [[nodiscard]] bool may_have_locks() const override { return true; }
+
+  void check_lock(std::string key, Callback<catalog::LockStatus> callback) override {
+    locks_.check_lock(std::move(key), std::move(callback));
+  }
+
   void list_objects(std::string prefix, std::string after, Callback<KeyPage> callback) override {
     list_page(prefix, after, "", /*is_single_key=*/false, callback);
   }
@@ -284,6 +293,7 @@ class S3Target final : public Target {
 
   runtime::EventLoop& loop_;
   S3Client client_;
+  S3LockReader locks_{client_};
   std::shared_ptr<bool> lifetime_token_ = std::make_shared<bool>();
 };
 

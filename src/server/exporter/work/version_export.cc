@@ -42,13 +42,16 @@ class VersionExport final : public Operation<> {
   void select_object(const CommittedVersion& committed) {
     version_ = committed.version;
     const storage::UploadState& state = version_.state;
-    if (state.is_complete() != record_.state.is_complete() || state.seal != record_.state.seal) {
+    if (state.is_complete() != record_.state.is_complete() || state.seal != record_.state.seal ||
+        state.has_pending_intent() || state.is_covered(find_owner())) {
       return merge_local_state();
     }
     if (const storage::ExportRecord* object = find_covering_object(state, record_.copy)) {
       object_ = *object;
-      return needs_manifest(state) || object->attempt < state.latest_attempt ? write_manifest()
-                                                                             : check_object();
+      if (state.is_endangered(*object, find_owner()) && !needs_manifest(state))
+        return merge_local_state();
+      return needs_manifest(state) || object->attempt < find_owner() ? write_manifest()
+                                                                     : check_object();
     }
     if (!needs_object(state, record_.copy)) return merge_local_state();
     if (state.is_complete()) return write_object(plan_complete_object(layout_, committed));
@@ -64,12 +67,21 @@ class VersionExport final : public Operation<> {
         bind_success_step([this](Buffer list) { write_checksum_list(std::move(list)); }));
   }
 
+  // Of the bytes that this disk exports. An attempt that has not adopted them gets no object.
+  [[nodiscard]] storage::Attempt find_owner() const {
+    storage::UploadRecord record = record_;
+    record.state = storage::merge_states(record.state, version_.state);
+    const bool has_bytes = record.copy.get_stored_size() > 0 || !record.state.is_complete();
+    return std::min(version_.state.latest_attempt,
+                    has_bytes ? record.find_copy_owner() : record.state.completions.back().attempt);
+  }
+
   void write_checksum_list(Buffer list) {
     const std::uint64_t size = record_.copy.get_stored_size();
     const std::optional<Sha256State> hash = record_.copy.get_hash_state();
     storage::ExportRecord object{
         .key = layout_.make_partial_key(version_, size, list),
-        .attempt = version_.state.latest_attempt,
+        .attempt = find_owner(),
         .size = size,
         .is_partial = true,
         .sha256 = hash ? hash->compute_digest() : record_.state.seal->sha256};
@@ -113,7 +125,8 @@ class VersionExport final : public Operation<> {
   void write_manifest() {
     storage::UploadState& state = version_.state;
     // A tombstone for the earlier attempts may be in flight, and must not hide the object.
-    object_->attempt = state.latest_attempt;
+    if (!state.is_endangered(*object_, find_owner()))
+      object_->attempt = std::max(object_->attempt, find_owner());
     state = storage::merge_states(state, {.exports = {*object_}});
     if (state.is_complete()) state.archived_attempt = state.completions.back().attempt;
     manifests_.write_entry(version_, bind_success_step([this](storage::ManifestReference manifest) {
@@ -174,7 +187,8 @@ class VersionExport final : public Operation<> {
         record_.key, storage::merge_states(version_.state, {.exports = {*object_}}),
         bind_success_step([this](storage::UploadRecord record) {
           if (record.copy != record_.copy || record.state.is_covered(object_->attempt) ||
-              record.state.latest_attempt != object_->attempt ||
+              record.find_copy_owner() > object_->attempt ||
+              record.state.removal_intent != version_.state.removal_intent ||
               record.state.is_complete() != version_.state.is_complete() ||
               find_export_record(record.state, object_->key)->status !=
                   storage::ObjectStatus::kVerified) {

@@ -3,6 +3,7 @@
 #include "server/exporter/core/operation.h"
 #include "server/exporter/core/version_rules.h"
 #include "server/exporter/work/event_delivery.h"
+#include "server/exporter/work/removal_intent.h"
 #include "server/exporter/work/version_export.h"
 #include "server/exporter/work/version_purge.h"
 
@@ -22,6 +23,8 @@ constexpr std::size_t kEventSlotCount = 32;
 constexpr std::uint64_t kAssumedBytesPerSecond = 16 * kMebibyte;
 // The server that commits a tombstone purges it itself.
 constexpr Duration kPurgeDelay = 1s;
+// For each rank. The version is unavailable meanwhile, so it is far below the delay of an export.
+constexpr Duration kIntentDelay = 3s;
 // A request cannot be recalled, so a purge is repeated for this long if a write may be in progress.
 constexpr Duration kLateWritePeriod = 5min;
 constexpr Duration kCatchUpPollInterval = 1s;
@@ -77,6 +80,11 @@ std::optional<Work> WorkPlanner::find_export_work(const storage::UploadRecord& r
 std::optional<Work> WorkPlanner::plan_export(const storage::UploadRecord& record) const {
   const storage::UploadState& state = record.state;
   const std::string& truck = record.key.truck;
+  if (state.has_pending_intent()) {
+    const std::optional<std::size_t> rank = context_.coordinator.get_replica_rank(truck);
+    return rank ? Work{.delay = (*rank + 1) * kIntentDelay}
+                : Work{.postponement = kCatchUpPollInterval};
+  }
   const std::int64_t age_seconds = context_.store.get_unix_seconds() - record.update_unix_seconds;
   const bool is_recent = std::abs(age_seconds) < kLateWritePeriod / 1s;
   // The state cannot show such a write if another replica's export has overtaken it.
@@ -134,12 +142,25 @@ std::optional<Work> WorkPlanner::plan_export(const storage::UploadRecord& record
 }
 
 void WorkPlanner::run_export_work(const storage::UploadRecord& record, Callback<> callback) {
+  if (record.state.has_pending_intent()) return continue_removal(record, std::move(callback));
   if (!needs_purge(record.state) && !record.state.is_removed()) {
     return run_export(record, std::move(callback));
   }
   purge_version(
       context_, manifests_, record.key, record.state.seal,
       [callback = std::move(callback)](const auto& result) { callback(get_outcome(result)); });
+}
+
+// The server that committed the intent may have crashed, or the archive may have been down.
+void WorkPlanner::continue_removal(const storage::UploadRecord& record, Callback<> callback) {
+  auto commit_tombstone = [this, record, callback = std::move(callback)](
+                              const Expected<storage::UploadState>& tombstone) {
+    if (!tombstone) return callback(make_unexpected(tombstone.error()));
+    context_.coordinator.commit_state(record.key, storage::merge_states(record.state, *tombstone),
+                                      callback);
+  };
+  apply_removal_intent(context_, manifests_, {record.key, record.state},
+                       context_.defer_callback(std::move(commit_tombstone)));
 }
 
 // A write precedes every purge if each request was answered, and a quorum then has no tombstone.

@@ -24,6 +24,7 @@ class WorkPlanner {
   [[nodiscard]] std::optional<Work> plan_export(const storage::UploadRecord& record) const;
   [[nodiscard]] std::optional<Work> find_event_work(const storage::UploadRecord& record) const;
   void run_export_work(const storage::UploadRecord& record, Callback<> callback);
+  void continue_removal(const storage::UploadRecord& record, Callback<> callback);
   void run_export(const storage::UploadRecord& record, Callback<> callback);
   // A write of this server, or of its previous process, may reach the target after a purge.
   [[nodiscard]] bool has_recent_write(const upload::VersionKey& key) const;
