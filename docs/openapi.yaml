@@ -126,6 +126,29 @@ paths:
             application/json:
               schema: {$ref: "#/components/schemas/Status"}
         default: {$ref: "#/components/responses/Error"}
+  /v1/archive:
+    get:
+      operationId: getArchive
+      summary: The progress or the result of the archive's latest verification
+      responses:
+        "200": {$ref: "#/components/responses/Archive"}
+        default: {$ref: "#/components/responses/Error"}
+  /v1/archive/move:
+    post:
+      operationId: moveArchive
+      summary: Make the export target that all members have the cluster's archive
+      responses:
+        "200": {$ref: "#/components/responses/Archive"}
+        default: {$ref: "#/components/responses/Error"}
+  /v1/archive/verify:
+    post:
+      operationId: verifyArchive
+      summary: Start a round of verification; getArchive shows its end
+      parameters:
+        - {name: accept_loss, in: query, schema: {type: boolean}, description: Record missing objects as lost.}
+      responses:
+        "200": {$ref: "#/components/responses/Archive"}
+        default: {$ref: "#/components/responses/Error"}
   /v1/trucks:
     get:
       operationId: listTrucks
@@ -311,6 +334,40 @@ components:
     until: {name: until, in: query, schema: {type: string}, description: Selects the files with an earlier recording_start_time.}
     cursor: {name: cursor, in: query, schema: {type: string}, description: The last next_cursor.}
   responses:
+    Archive:
+      description: The archive's location and its latest round of verification.
+      content:
+        application/json:
+          schema:
+            type: object
+            required: [generation, confirmed, round, state, members, defects]
+            properties:
+              generation: {type: integer, description: Rises with each move.}
+              confirmed: {type: boolean, description: A missing object counts as lost.}
+              round: {type: integer, description: 0 until the first verifyArchive in this generation.}
+              state: {enum: [running, passed, failed]}
+              members:
+                type: array
+                items:
+                  type: object
+                  required: [name, location, failure, exported_upload_count, checked_upload_count, defect_count, finished]
+                  properties:
+                    name: {type: string}
+                    location: {type: [string, "null"], description: Its configured target.}
+                    failure: {type: [string, "null"], description: Why it cannot use its target or continue.}
+                    exported_upload_count: {type: integer}
+                    checked_upload_count: {type: integer}
+                    defect_count: {type: integer}
+                    finished: {type: boolean}
+              defects:
+                type: array
+                description: The first 1000 of each member.
+                items:
+                  type: object
+                  required: [key, cause]
+                  properties:
+                    key: {type: [string, "null"], description: Null for a manifest or a removal.}
+                    cause: {type: string}
     Content:
       description: The committed bytes, or the requested range of them.
       headers:

@@ -476,12 +476,13 @@ def test_an_upload_under_a_wrong_prefix_hides_no_file(testbed, server_count):
                        "the refusal")
     assert {run_get(server, "clip").returncode for server in tier.servers} == {75}
     tier.restart_with_config(config.replace("[export]\n", f"[export]\n{match[0]}\n"))
+    assert tier.servers[0].run_admin("archive move").returncode == 0
     wait_for_archive_check(tier)
     check_downloads(tier.servers[0], export_files(tier, {"other": 1000}))
 
 
 @pytest.mark.parametrize("server_count, has_wrong_prefix", [(1, True), (3, True), (1, False)])
-def test_uploads_continue_after_a_corrected_target_and_a_reboot(
+def test_a_corrected_target_and_a_reboot_cause_no_wrong_answer(
         testbed, server_count, has_wrong_prefix):
     config = make_config(S3Stub(testbed), "evict = false")
     tier = IngestTier(testbed, config, server_count)
@@ -499,12 +500,23 @@ def test_uploads_continue_after_a_corrected_target_and_a_reboot(
         evidence_paths = [find_restart_evidence(server) for server in tier.servers]
     for path in evidence_paths:
         path.unlink()
-    tier.restart_with_config(config)
+    tier.kill()
+    tier.config_path.write_text(config)
+    if has_wrong_prefix:  # Only the former target has the manifest of the removal.
+        for server in tier.servers:
+            server.start()
+        tier.wait_for_warning("export.cluster_id")
+        for name in ("clip", "new"):
+            assert run_get(tier.servers[0], name).returncode == 75
+        tier.restart_with_config(config + 'prefix = "wrong"\n')
+        wait_for_archive_check(tier)
+    else:
+        tier.start()
     later_files = write_files(testbed, {"later": 1000})
     tier.send_files(later_files)
     check_downloads(tier.servers[0], later_files)
-    assert run_get(tier.servers[0], "clip").returncode == 75
-    assert run_get(tier.servers[0], "new").returncode == (75 if has_wrong_prefix else 0)
+    assert run_get(tier.servers[0], "clip").returncode == (3 if has_wrong_prefix else 75)
+    assert run_get(tier.servers[0], "new").returncode == (3 if has_wrong_prefix else 0)
 
 
 def test_a_restart_during_a_pending_archive_check_suspends_no_peer(testbed):
@@ -567,10 +579,11 @@ def test_a_missing_object_is_lost_in_a_moved_archive_but_not_in_an_outdated_copy
                                       ignore=shutil.ignore_patterns("clip@*")))
     for directory, exit_code in zip(copies, (75, 1)):
         tier.restart_with_config(f'[export]\ndirectory = "{directory}"\ntrust_directory = true\n')
-        if exit_code == 75:
-            tier.wait_for_warning("lacks the manifest")
-        else:
-            wait_for_archive_check(tier)
+        assert tier.servers[0].run_admin("archive move").returncode == 0
+        wait_for_archive_check(tier)
+        assert run_get(tier.servers[0], "clip").returncode == 75
+        result = tier.servers[0].run_admin("archive verify", "--accept-loss")
+        assert result.returncode == 0 and "truck-1/clip@" in result.stdout, result
         assert run_get(tier.servers[0], "clip").returncode == exit_code
     assert remove_file(tier.servers[0], files).returncode == 0
 

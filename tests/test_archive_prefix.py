@@ -42,11 +42,10 @@ def test_a_prefix_that_was_mistyped_before_the_first_export_confirms_no_removal(
     tier = IngestTier(testbed, config, 3)
     server = tier.servers[2]
     tier.config_path.write_text(config + 'prefix = "wrong"\n')
-    for _ in range(2):  # The second start finds its own objects there.
+    for _ in range(2):
         server.process.kill()
         server.start()
-        wait_until(lambda: any(key.startswith("wrong/.haul/members/")
-                               for key in list(stub.objects)), "the claim of prefix=wrong")
+        tier.wait_for_warning("export target has changed")
     wait_for_readiness(tier)
     files = write_files(testbed, {"clip": 1000})
     tier.send_files(files)
@@ -54,11 +53,10 @@ def test_a_prefix_that_was_mistyped_before_the_first_export_confirms_no_removal(
     [key] = [key for key in list(stub.objects) if "clip@" in key]
     stub.intercept_request = lambda request: (
         make_error(503, "SlowDown") if request.key == key else None)
-    assert remove_file(tier.servers[0 if key.startswith("wrong") else 2], files).returncode == 75
+    assert remove_file(server, files).returncode == 75
     stub.intercept_request = lambda request: None
     wait_until(lambda: key not in stub.objects, "the purge by another replica")
-    tier.wait_for_warning("no other member")
-    assert not [key for key in list(stub.objects) if key.startswith("wrong/.haul/index/")]
+    assert not [key for key in list(stub.objects) if key.startswith("wrong")]
     tier.restart_with_config(config)
     wait_until(lambda: "target answers" in server.process.read_stderr(), "the corrected claim")
 

@@ -54,6 +54,8 @@ def call_api(server: Server, path: str, parameters: Parameters = None, method: s
     responses = SPECIFICATION["paths"][path][method.lower()]["responses"]
     description = responses.get(str(response.status),
                                 SPECIFICATION["components"]["responses"]["Error"])
+    if "$ref" in description:
+        description = SPECIFICATION["components"]["responses"][description["$ref"].split("/")[-1]]
     schema = description["content"][response.headers["Content-Type"]]["schema"]
     jsonschema.validate(json.loads(body), schema | {"components": SPECIFICATION["components"]})
     return json.loads(body)

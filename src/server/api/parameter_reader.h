@@ -1,6 +1,8 @@
 // Reads the query parameters of one request.
 #pragma once
 
+#include <absl/strings/numbers.h>
+
 #include "server/api/http_message.h"
 
 namespace haul::admin {
@@ -8,6 +10,11 @@ namespace haul::admin {
 using server::QueryParameters;
 
 inline Expected<std::string> parse_text(std::string_view text) { return std::string(text); }
+
+inline Expected<bool> parse_flag(std::string_view text) {
+  if (bool value = false; absl::SimpleAtob(std::string(text), &value)) return value;
+  return make_error(ErrorCause::kInvalidArgument, "{:?} is neither true nor false", text);
+}
 
 // Consumes parameters and keeps the first error.
 class ParameterReader {

@@ -29,11 +29,6 @@ Expected<Cursor> decode_cursor(std::string_view text) {
   return make_error(ErrorCause::kInvalidArgument, "{:?} is not the next_cursor of a page", text);
 }
 
-Expected<bool> parse_flag(std::string_view text) {
-  if (bool value = false; absl::SimpleAtob(std::string(text), &value)) return value;
-  return make_error(ErrorCause::kInvalidArgument, "{:?} is neither true nor false", text);
-}
-
 Expected<std::uint64_t> parse_unsigned(std::string_view text) {
   if (std::uint64_t value = 0; absl::SimpleAtoi(std::string(text), &value)) return value;
   return make_error(ErrorCause::kInvalidArgument, "{:?} is not an unsigned integer", text);

@@ -3,6 +3,7 @@
 
 #include <set>
 
+#include "server/catalog/archive_register.h"
 #include "server/catalog/lock_report.h"
 #include "server/storage/callback.h"
 #include "server/storage/upload_state.h"
@@ -112,10 +113,6 @@ class Coordinator {
   [[nodiscard]] virtual std::optional<ClusterId> get_cluster_id() const = 0;
   // Identifies this server among a cluster's members, in a key. Empty while it is none of them.
   [[nodiscard]] virtual std::string get_member_tag() const = 0;
-  // False only if the map is known, and has no second server that stores uploads.
-  [[nodiscard]] virtual bool has_peers() const = 0;
-  // False only if the map is known, and gives this server no partition to catch up on.
-  [[nodiscard]] virtual bool may_be_replica() const = 0;
   // The present members have created this cluster's id, and would not have if they had seen
   // `cluster` in the archive. Requires a cluster id.
   [[nodiscard]] virtual bool may_replace_cluster(const ArchivedCluster& cluster) const = 0;
@@ -129,6 +126,15 @@ class Coordinator {
   // While set on any server, no server answers an upload or a query, since "not found" and the
   // order of versions could be wrong.
   virtual void set_rebuilding(bool is_rebuilding) = 0;
+
+  // It includes the register of every server from which a state or a reply has arrived.
+  [[nodiscard]] virtual const ArchiveRegister& get_archive_register() const = 0;
+  virtual void merge_archive_register(const ArchiveRegister& other) = 0;
+  // These two set the fields of this server's ArchiveAnnouncement.
+  virtual void announce_archive_location(LocationHash location) = 0;
+  virtual void announce_archive_pass(const ArchiveRegister& pass_register, PassResult result) = 0;
+  // 0 unless this server has caught up, and the map has no handoff.
+  [[nodiscard]] virtual std::uint64_t get_stable_map_version() const = 0;
 };
 
 }  // namespace haul::catalog

@@ -101,16 +101,6 @@ std::optional<ClusterId> Node::get_cluster_id() const {
 
 std::string Node::get_member_tag() const { return components_->identity.get_member_tag(); }
 
-bool Node::has_peers() const {
-  const auto& placement = components_->context.placement;
-  return !placement || placement->get_partitions().front().servers.size() > 1;
-}
-
-bool Node::may_be_replica() const {
-  return !components_->context.placement ||
-         !components_->catch_up_state.get_own_partitions().empty();
-}
-
 bool Node::may_replace_cluster(const catalog::ArchivedCluster& cluster) const {
   return components_->identity.may_replace_cluster(cluster);
 }
@@ -129,6 +119,35 @@ void Node::set_rebuilding(bool is_rebuilding) {
   if (is_rebuilding) components_->identity.prefer_archive_id();
   components_->is_rebuild_requested = is_rebuilding;
   components_->update_condition();
+}
+
+const catalog::ArchiveRegister& Node::get_archive_register() const {
+  return components_->context.condition.archive.archive_register;
+}
+
+void Node::merge_archive_register(const catalog::ArchiveRegister& other) {
+  components_->archive_replica.merge_register(other);
+}
+
+void Node::announce_archive_location(catalog::LocationHash location) {
+  components_->archive_replica.announce_location(location);
+}
+
+void Node::announce_archive_pass(const catalog::ArchiveRegister& pass_register,
+                                 catalog::PassResult result) {
+  components_->archive_replica.announce_pass(pass_register, result);
+}
+
+std::uint64_t Node::get_stable_map_version() const {
+  const Context& context = components_->context;
+  const bool is_stable = components_->catch_up_state.is_caught_up() &&
+                         context.placement->get_map().find_handoff_server() == nullptr &&
+                         !context.condition.is_rebuilding;
+  return is_stable ? context.get_map_version() : 0;
+}
+
+void Node::sync_archive_register(Callback<> callback) {
+  components_->archive_replica.sync_register(std::move(callback));
 }
 
 ingest::Route Node::find_route(const std::string& truck, ingest::SessionActivity activity) const {

@@ -57,13 +57,19 @@ class Node final : public Task, public catalog::Coordinator {
       const std::string& truck) const override;
   [[nodiscard]] std::optional<ClusterId> get_cluster_id() const override;
   [[nodiscard]] std::string get_member_tag() const override;
-  [[nodiscard]] bool has_peers() const override;
-  [[nodiscard]] bool may_be_replica() const override;
   [[nodiscard]] bool may_replace_cluster(const catalog::ArchivedCluster& cluster) const override;
   [[nodiscard]] bool may_lack_history() const override;
   [[nodiscard]] std::int64_t estimate_median_unix_seconds() const override;
   std::uint64_t merge_restore_sequence(std::uint64_t sequence) override;
   void set_rebuilding(bool is_rebuilding) override;
+  [[nodiscard]] const catalog::ArchiveRegister& get_archive_register() const override;
+  void merge_archive_register(const catalog::ArchiveRegister& other) override;
+  void announce_archive_location(catalog::LocationHash location) override;
+  void announce_archive_pass(const catalog::ArchiveRegister& pass_register,
+                             catalog::PassResult result) override;
+  [[nodiscard]] std::uint64_t get_stable_map_version() const override;
+  // `callback` runs once the present register is durable.
+  void sync_archive_register(Callback<> callback);
 
   // Thread-safe. See ingest::RouteFinder.
   [[nodiscard]] ingest::Route find_route(const std::string& truck,

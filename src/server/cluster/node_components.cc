@@ -18,6 +18,7 @@ bool needs_same_map(const MessageBody& body) {
 
 Expected<> Node::Components::load_metadata() {
   HAUL_TRY(metadata.load_metadata());
+  HAUL_TRY(archive_replica.load_register());
   context.store.add_observer([this](const storage::UploadRecord& record) {
     context.post_event([this, record] {
       copies.handle_record(record);
@@ -231,9 +232,11 @@ void Node::Components::handle_condition(ServerId sender, const ServerCondition& 
   }
   health.note_contact();
   if (context.condition.shares_cluster(condition)) {
+    archive_replica.merge_register(condition.archive.archive_register);
     context.condition.merge_restore_sequence(condition.restore_sequence);
   }
   if (context.condition.shares_map(condition)) {
+    archive_replica.advance_register();
     if (condition.is_map_durable) catch_up_state.note_map_holder(sender);
     if (condition.is_caught_up) catch_up_state.note_witness(sender);
   } else if (condition.map_version == context.get_map_version()) {
@@ -281,6 +284,8 @@ void Node::Components::run_periodic_work() {
   next_periodic_time_ = context.now + kPeriodicInterval;
   metadata.set_unfilled_partitions(catch_up_state.get_unfilled_partitions());
   metadata.write_changes();
+  archive_replica.advance_register();
+  archive_replica.retry_write();
   catch_up.start_due_merges();
   audit.advance_scan();
   copies.start_size_checks();

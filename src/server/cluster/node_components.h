@@ -1,6 +1,7 @@
 // Connects the components of a node, and routes messages and map changes to them.
 #pragma once
 
+#include "server/cluster/core/archive_replica.h"
 #include "server/cluster/core/health_monitor.h"
 #include "server/cluster/core/resend_limiter.h"
 #include "server/cluster/node.h"
@@ -33,6 +34,7 @@ struct Node::Components {
 
   Context context;
   NodeMetadata metadata{context};
+  ArchiveReplica archive_replica{context};
   ClusterIdentity identity{context, metadata};
   CatchUpState catch_up_state{context.self};
   IndexRestoration restoration{context, catch_up_state, metadata};

@@ -26,15 +26,14 @@ class StoreExporter final : public Exporter {
   StoreExporter(const ExportConfig& config, const Environment& environment, TimePoint now)
       : context_(config, environment, now),
         rebuild_(context_, monitor_.get_timer(), now),
-        scrub_(context_, manifests_, now),
+        scrub_(context_, manifests_, verification_, now),
         planner_(context_, manifests_, checker_, environment.export_delay) {
     if (context_.event_sender != nullptr) tasks_ = {&event_scan_, &events_};
     if (context_.target) {
-      tasks_.insert(tasks_.end(),
-                    {&monitor_, &rebuild_, &sweep_, &scrub_, &export_scan_, &exports_,
-                     &context_.memory, &context_.losses, &manifests_, &*context_.target});
+      tasks_.insert(tasks_.end(), {&monitor_, &rebuild_, &sweep_, &verification_, &scrub_,
+                                   &export_scan_, &exports_, &context_.memory, &context_.losses,
+                                   &manifests_, &*context_.target});
     }
-    if (context_.former_target) tasks_.push_back(&*context_.former_target);
     context_.store.add_observer([this](const storage::UploadRecord& record) {
       if (storage::is_reservation_key(record.key)) return;
       context_.jobs.post([this, record] { handle_change(record); });
@@ -44,8 +43,9 @@ class StoreExporter final : public Exporter {
   void process(TimePoint now) override {
     context_.jobs.run_callbacks(now);
     exports_.set_paused(context_.is_export_paused());
-    events_.set_paused(context_.statistics.is_rebuilding ||
-                       (!context_.is_index_complete && context_.coordinator.may_lack_history()));
+    events_.set_paused(
+        context_.archive.is_rebuilding() ||
+        (!context_.archive.is_index_complete() && context_.coordinator.may_lack_history()));
     for (Task* task : tasks_) task->process(now);
   }
 
@@ -58,10 +58,11 @@ class StoreExporter final : public Exporter {
 
   [[nodiscard]] ExportStatistics get_statistics() const override {
     ExportStatistics statistics = context_.statistics;
+    statistics.is_rebuilding = context_.archive.is_rebuilding();
     statistics.export_failure_count = exports_.get_failure_count();
     statistics.export_failure = exports_.get_failure();
-    for (const RetryTimer* timer :
-         {&identity_timer_, &monitor_.get_timer(), &rebuild_.get_timer()}) {
+    for (const RetryTimer* timer : {&identity_timer_, &monitor_.get_timer(), &rebuild_.get_timer(),
+                                    &verification_.get_timer()}) {
       statistics.export_failure_count += timer->total_failure_count;
       if (statistics.export_failure.empty()) statistics.export_failure = timer->failure;
     }
@@ -70,7 +71,17 @@ class StoreExporter final : public Exporter {
     statistics.webhook_failure = events_.get_failure();
     statistics.unexported_age_seconds = get_age_seconds(exports_);
     statistics.undelivered_age_seconds = get_age_seconds(events_);
+    const catalog::ArchiveRegister& archive_register = context_.coordinator.get_archive_register();
+    if (!archive_register.is_confirmed &&
+        archive_register.round.state == catalog::RoundState::kFailed) {
+      statistics.location_warning =
+          "the archive lacks objects; keep any former one, and run `haul archive verify`";
+    }
     return statistics;
+  }
+
+  [[nodiscard]] catalog::ArchiveReport make_archive_report() const override {
+    return verification_.make_report();
   }
 
   [[nodiscard]] bool is_eviction_enabled() const override {
@@ -147,7 +158,7 @@ class StoreExporter final : public Exporter {
   }
 
   [[nodiscard]] bool is_identity_verified() const override {
-    return !context_.target || monitor_.is_identity_verified();
+    return !context_.target || context_.archive.is_identity_verified();
   }
 
  private:
@@ -162,7 +173,8 @@ class StoreExporter final : public Exporter {
   }
 
   void handle_change(const storage::UploadRecord& record) {
-    if (context_.layout && !context_.is_single_server) manifests_.advance_last_key(record);
+    if (context_.archive.is_writable() && !context_.is_single_server)
+      manifests_.advance_last_key(record);
     if (context_.target) exports_.handle_change(record, context_.jobs.get_time());
     if (context_.event_sender != nullptr) events_.handle_change(record, context_.jobs.get_time());
   }
@@ -180,6 +192,7 @@ class StoreExporter final : public Exporter {
   IndexRebuild rebuild_;
   ManifestSweep sweep_{context_};
   ManifestWriter manifests_{context_};
+  ArchiveVerification verification_{context_, manifests_};
   ArchiveScrub scrub_;
   WorkPlanner planner_;
   WorkQueue exports_ = planner_.make_export_queue();

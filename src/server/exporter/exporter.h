@@ -2,14 +2,10 @@
 // also checks, reads and deletes the archive's objects. See docs/export.md.
 #pragma once
 
+#include "server/catalog/archive_report.h"
 #include "server/exporter/core/environment.h"
 
 namespace haul::exporter {
-
-// `config` with the location that `store` has last exported to, if that is a directory, or another
-// bucket or prefix at the same endpoint. The credentials are not valid for any other endpoint.
-std::optional<ExportConfig> find_former_config(ExportConfig config,
-                                               const storage::MetadataStore& store);
 
 // Sans-I/O, on the store's thread. Its queue is the store's kUnprocessed and kPartial sets, so a
 // crash repeats work and loses none.
@@ -22,6 +18,8 @@ class Exporter : public Task, public catalog::Archive {
                                           const Environment& environment, TimePoint now);
 
   [[nodiscard]] virtual ExportStatistics get_statistics() const = 0;
+  // Precondition: it has a target.
+  [[nodiscard]] virtual catalog::ArchiveReport make_archive_report() const = 0;
 };
 
 }  // namespace haul::exporter

@@ -32,12 +32,10 @@ void describe_export(const exporter::ExportStatistics& statistics, admin::Server
   if (status.unready_cause.empty() && statistics.is_rebuilding) {
     status.unready_cause = "rebuilding the index from the export target";
   }
-  if (!statistics.export_failure.empty())
-    status.warnings.push_back("export: " + statistics.export_failure);
-  if (!statistics.eviction_warning.empty())
-    status.warnings.push_back("export: " + statistics.eviction_warning);
-  if (!statistics.ownership_warning.empty())
-    status.warnings.push_back("export: " + statistics.ownership_warning);
+  for (const std::string& warning : {statistics.export_failure, statistics.eviction_warning,
+                                     statistics.location_warning, statistics.ownership_warning}) {
+    if (!warning.empty()) status.warnings.push_back("export: " + warning);
+  }
   if (!statistics.webhook_failure.empty())
     status.warnings.push_back("webhook: " + statistics.webhook_failure);
 }
@@ -139,17 +137,12 @@ Expected<> Backend::start_exporter(runtime::EventLoop& loop, const Settings& set
   auto destinations = exporter::open_destinations(loop, config, settings.startup.data_directory);
   HAUL_TRY(destinations);
   destinations_ = std::move(*destinations);
-  if (const auto former_config = exporter::find_former_config(config, *store_)) {
-    former_target_ =
-        exporter::open_former_target(loop, *former_config, settings.startup.data_directory);
-  }
   export_executor_ =
       runtime::make_thread_executor(loop, exporter::Exporter::kHashThreadCount, "haul-export");
   exporter_ = exporter::Exporter::create(
       config,
       {*store_, cluster_->get_node(), *export_executor_, random_, destinations_.target.get(),
-       destinations_.event_sender.get(), settings.cluster.node.export_delay, is_single_,
-       former_target_.get()},
+       destinations_.event_sender.get(), settings.cluster.node.export_delay, is_single_},
       runtime::read_clock());
   if (destinations_.target) cluster_->get_node().set_archive(exporter_.get());
   exporter_task_ = loop.add_task(*exporter_);
@@ -184,6 +177,19 @@ void Backend::send_query(const std::vector<std::string>& servers, Buffer request
                          std::function<void(cluster::QueryAnswers)> callback) {
   if (is_single_) return callback({});
   cluster_->get_node().send_query(servers, std::move(request), std::move(callback));
+}
+
+catalog::ArchiveReport Backend::make_archive_report() const {
+  if (destinations_.target) return exporter_->make_archive_report();
+  return {.archive_register = cluster_->get_node().get_archive_register(),
+          .failure = "it has no export target"};
+}
+
+void Backend::merge_archive_register(const std::optional<catalog::ArchiveRegister>& other,
+                                     catalog::Callback<> callback) {
+  if (!other) return callback({});
+  cluster_->get_node().merge_archive_register(*other);
+  cluster_->get_node().sync_archive_register(std::move(callback));
 }
 
 void Backend::describe(admin::ServerStatus& status, MetricSet& metrics) const {

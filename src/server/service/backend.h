@@ -39,6 +39,10 @@ class Backend {
   void set_query_handler(cluster::QueryHandler handler);
   void send_query(const std::vector<std::string>& servers, Buffer request,
                   std::function<void(cluster::QueryAnswers)> callback);
+  [[nodiscard]] catalog::ArchiveReport make_archive_report() const;
+  // `callback` runs once the merged register is durable.
+  void merge_archive_register(const std::optional<catalog::ArchiveRegister>& other,
+                              catalog::Callback<> callback);
   // True once everything received is durable.
   [[nodiscard]] storage::StorageStatistics get_storage_statistics() const {
     return store_->get_statistics();
@@ -69,7 +73,6 @@ class Backend {
   runtime::EventLoop::Registration position_timer_;  // Until the store has its whole history.
   bool is_single_ = false;
   exporter::Destinations destinations_;
-  std::unique_ptr<exporter::Target> former_target_;
   std::unique_ptr<Executor> export_executor_;
   std::unique_ptr<exporter::Exporter> exporter_;  // Null without an [export] destination.
   runtime::EventLoop::Registration exporter_task_;

@@ -3,6 +3,8 @@
 #include <absl/time/clock.h>
 #include <spdlog/spdlog.h>
 
+#include "server/service/archive_routes.h"
+
 namespace haul::server {
 namespace {
 
@@ -128,6 +130,8 @@ void FleetService::answer_query(Bytes request, QueryResponder respond) {
     documents_.answer_query(std::move(*document_query), std::move(respond));
   } else if (auto* listing_query = std::get_if<ListingQuery>(&*query)) {
     listings_.answer_query(std::move(*listing_query), std::move(respond));
+  } else if (const auto* archive_query = std::get_if<ArchiveQuery>(&*query)) {
+    answer_archive_query(backend_, *archive_query, std::move(respond));
   } else if (auto* update = std::get_if<TruckUpdate>(&*query)) {
     trucks_.merge_trucks(std::move(update->trucks), trucks_.read_time_ms() / 1000);
     respond({});

@@ -5,6 +5,7 @@
 #include <set>
 
 #include "server/api/protocol.h"
+#include "server/catalog/archive_register.h"
 #include "server/cluster/quorum/query_operation.h"
 #include "server/fleet/document_messages.h"
 #include "server/fleet/listing_files.h"
@@ -46,8 +47,14 @@ struct ListingQuery {
   HAUL_FIELDS(listing, is_comparison)
 };
 
+// Answered with catalog::ArchiveReport, once the recipient has stored any `archive_register`.
+struct ArchiveQuery {
+  std::optional<catalog::ArchiveRegister> archive_register;
+  HAUL_FIELDS(archive_register)
+};
+
 using PeerQuery = std::variant<SummaryQuery, TrucksQuery, DocumentQuery, TruckUpdate, ListingQuery,
-                               UnknownAlternative>;
+                               ArchiveQuery, UnknownAlternative>;
 using QueryResponder = std::function<void(Buffer)>;
 
 struct Peers {

@@ -12,6 +12,7 @@
 #include "server/api/http_server.h"
 #include "server/fleet/ingest_gate.h"
 #include "server/service/admin_service.h"
+#include "server/service/archive_routes.h"
 #include "server/service/backend.h"
 #include "server/service/fleet_routes.h"
 #include "server/service/shard.h"
@@ -130,6 +131,7 @@ class Service {
           fleet_->get_access().authorize_holder(loop_.get_time(), client, std::move(callback));
         },
         settings.startup.data_directory / "access.log");
+    add_archive_routes(*admin_, *backend_, configuration_.credentials->get_identity().name);
     fleet_routes_.emplace(*admin_, fleet_->get_orders(), fleet_->get_listings(), fleet_->get_view(),
                           configuration_.credentials, std::move(check_agent_config));
 

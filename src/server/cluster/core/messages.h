@@ -331,6 +331,7 @@ struct ServerCondition {
   std::int64_t clock_lead_seconds = 0;  // See estimate_clock_lead_seconds().
   std::uint64_t restore_sequence = 0;   // See catalog::Coordinator.
   bool is_serving_unchecked = false;    // See IndexRestoration.
+  catalog::ArchiveAnnouncement archive;
 
   std::uint64_t merge_restore_sequence(std::uint64_t sequence) {
     // Manifest keys have 14 digits for it.
@@ -346,7 +347,7 @@ struct ServerCondition {
   }
   HAUL_FIELDS(cluster_id, map_version, map_fingerprint, is_caught_up, is_rebuilding, is_congested,
               health, is_map_durable, is_rebuild_local, has_lost_data, unix_seconds,
-              clock_lead_seconds, restore_sequence, is_serving_unchecked)
+              clock_lead_seconds, restore_sequence, is_serving_unchecked, archive)
 };
 
 // Each keeps its own order, so that replies and small files do not wait behind bulk data.

@@ -89,6 +89,13 @@ struct ExportConfig {
   [[nodiscard]] std::uint64_t get_buffer_bytes() const {
     return std::max(part_bytes, std::min(concurrency * part_bytes, max_buffer_bytes));
   }
+  [[nodiscard]] Duration get_scrub_request_time() const {
+    return from_seconds(1.0 / static_cast<double>(scrub_objects_per_second));
+  }
+  [[nodiscard]] Duration compute_scrub_read_time(std::uint64_t byte_count) const {
+    return from_seconds(static_cast<double>(byte_count) /
+                        static_cast<double>(scrub_bytes_per_second));
+  }
   bool operator==(const ExportConfig&) const = default;
 };
 

@@ -28,6 +28,7 @@ struct ExportStatistics {
   std::string export_failure;  // The last error; empty once nothing waits for a retry.
   std::string webhook_failure;
   std::string eviction_warning;   // Why the target does not allow eviction; empty if it does.
+  std::string location_warning;   // Set if a verification has left the location unconfirmed.
   std::string ownership_warning;  // Set if the archive belongs to another cluster.
 };
 
@@ -43,7 +44,6 @@ struct Environment {
   Duration export_delay{};
   // No other replica can tell this server that its disk is old, so it asks the archive at start-up.
   bool is_single_server = false;
-  Target* former_target = nullptr;  // See find_former_config().
 };
 
 }  // namespace haul::exporter

@@ -127,10 +127,6 @@ std::string KeyLayout::get_mount_token_prefix() const {
   return fmt::format(".haul/mounts/{}/", to_hex(cluster_id));
 }
 
-std::string KeyLayout::get_loss_marker_prefix() const {
-  return fmt::format(".haul/accepted-losses/{}/", to_hex(cluster_id));
-}
-
 std::string KeyLayout::get_superseded_prefix() const {
   return fmt::format(".haul/superseded/{}/", to_hex(cluster_id));
 }

@@ -27,8 +27,6 @@ struct KeyLayout {
   [[nodiscard]] std::string get_manifest_prefix() const;
   [[nodiscard]] std::string get_member_prefix() const;
   [[nodiscard]] std::string get_mount_token_prefix() const;
-  // See newest_manifest.h.
-  [[nodiscard]] std::string get_loss_marker_prefix() const;
   // See superseded_versions.h.
   [[nodiscard]] std::string get_superseded_prefix() const;
 

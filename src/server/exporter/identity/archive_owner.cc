@@ -175,47 +175,7 @@ class OtherClusterSearch final : public Operation<bool> {
   ClusterId id_;
 };
 
-class ArchiveUseSearch final : public Operation<ArchiveUse> {
- public:
-  ArchiveUseSearch(Target& target, const KeyLayout& layout, const std::string& own_tag,
-                   ResultCallback callback)
-      : Operation(std::move(callback)),
-        target_(target),
-        layout_(layout),
-        own_key_(layout.get_member_prefix() + own_tag) {}
-
-  void start() { list_directory(layout_.get_member_prefix(), ""); }
-
- private:
-  void list_directory(const std::string& directory, const std::string& after) {
-    target_.list_objects(directory, after, bind_success_step([=, this](const KeyPage& page) {
-                           handle_page(directory, page);
-                         }));
-  }
-
-  void handle_page(const std::string& directory, const KeyPage& page) {
-    for (const std::string& key : page.keys) {
-      if (key.ends_with('/')) continue;
-      if (key != own_key_) return finish(ArchiveUse::kShared);
-      use_ = ArchiveUse::kOwnMember;
-    }
-    if (page.is_truncated) return list_directory(directory, page.keys.back());
-    if (directory == layout_.get_manifest_prefix()) return finish(use_);
-    list_directory(layout_.get_manifest_prefix(), "");
-  }
-
-  Target& target_;
-  KeyLayout layout_;
-  std::string own_key_;
-  ArchiveUse use_ = ArchiveUse::kNoMember;
-};
-
 }  // namespace
-
-void find_archive_use(Target& target, const KeyLayout& layout, const std::string& own_tag,
-                      Callback<ArchiveUse> callback) {
-  start_operation<ArchiveUseSearch>(target, layout, own_tag, std::move(callback));
-}
 
 void find_other_cluster(Target& target, const ClusterId& cluster_id, Callback<bool> callback) {
   start_operation<OtherClusterSearch>(target, cluster_id, std::move(callback));

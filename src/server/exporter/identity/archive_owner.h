@@ -15,16 +15,6 @@ void claim_archive(Target& target, const catalog::ClusterId& cluster_id, bool ma
 void list_archived_clusters(Target& target,
                             Callback<std::vector<catalog::ArchivedCluster>> callback);
 
-enum class ArchiveUse : std::uint8_t {
-  kNoMember,
-  kOwnMember,  // Only `own_tag` is recorded.
-  kShared,     // Another member is recorded, or the cluster has a manifest.
-};
-
-// Which members of the cluster of `layout` have used the archive.
-void find_archive_use(Target& target, const KeyLayout& layout, const std::string& own_tag,
-                      Callback<ArchiveUse> callback);
-
 // True if a cluster other than `cluster_id` has a member or a manifest in the archive.
 void find_other_cluster(Target& target, const catalog::ClusterId& cluster_id,
                         Callback<bool> callback);

@@ -15,7 +15,7 @@ void exchange_mount_token(Context& context, const KeyLayout& layout,
   const std::string member_tag = context.coordinator.get_member_tag();
   if (member_tag.empty()) return callback(false);
   const std::string key = layout.get_mount_token_prefix() + member_tag;
-  if (!context.external_check) {
+  if (!context.archive.get_external_check()) {
     return context.target->get_object(
         key, 0, kMountTokenSize,
         [token = context.store.get_metadata(kMountTokenKey),

@@ -28,14 +28,4 @@ Expected<Destinations> open_destinations(runtime::EventLoop& loop, const ExportC
   return destinations;
 }
 
-std::unique_ptr<Target> open_former_target(runtime::EventLoop& loop, const ExportConfig& config,
-                                           const std::filesystem::path& data_directory) {
-  if (config.s3) return make_s3_target(loop, *config.s3);
-  return open_directory_target(loop, {.directory = config.directory.value(),
-                                      .data_directory = data_directory,
-                                      .request_timeout = 10s,  // A move waits for a hung mount.
-                                      .is_read_only = true})
-      .value_or(nullptr);
-}
-
 }  // namespace haul::exporter

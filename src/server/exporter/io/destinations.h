@@ -18,8 +18,4 @@ struct Destinations {
 Expected<Destinations> open_destinations(runtime::EventLoop& loop, const ExportConfig& config,
                                          const std::filesystem::path& data_directory);
 
-// For reading the target of find_former_config(). Makes no request. Null after a failure.
-std::unique_ptr<Target> open_former_target(runtime::EventLoop& loop, const ExportConfig& config,
-                                           const std::filesystem::path& data_directory);
-
 }  // namespace haul::exporter

@@ -45,7 +45,6 @@ class DirectoryTarget final : public Target, private Task {
  public:
   DirectoryTarget(runtime::EventLoop& loop, DirectoryConfig config)
       : loop_(loop), config_(std::move(config)) {
-    if (config_.is_read_only) return;
     const auto clean_up = [this](TimePoint) {
       workers_.submit([this] { ObjectDirectory(config_.directory).remove_abandoned_files(); });
     };
@@ -239,7 +238,7 @@ class DirectoryTarget final : public Target, private Task {
 Expected<std::unique_ptr<Target>> open_directory_target(runtime::EventLoop& loop,
                                                         DirectoryConfig config) {
   std::error_code error;
-  if (!config.is_read_only) std::filesystem::create_directories(config.directory, error);
+  std::filesystem::create_directories(config.directory, error);
   if (error) {
     return make_error(ErrorCause::kInvalidArgument, "cannot create export directory {}: {}",
                       config.directory.native(), error.message());

@@ -15,7 +15,6 @@ struct DirectoryConfig {
   std::size_t thread_count = 16;
   // Before the allowance for a request's bytes. A call on a hung mount keeps its thread.
   Duration request_timeout = 2min;
-  bool is_read_only = false;  // The directory is neither created nor cleaned up.
 };
 
 // Creates the directory. Fails with ErrorCause::kInvalidArgument.

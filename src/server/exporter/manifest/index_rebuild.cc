@@ -29,33 +29,32 @@ IndexRebuild::IndexRebuild(Context& context, const RetryTimer& monitor_timer, Ti
         !context.store.get_metadata(kLastManifestKey).empty()) {
       grace_end_ = now + kStartupGracePeriod;
     }
-    set_rebuilding(true);
+    context_.archive.set_rebuilding(true);
   }
 }
 
 void IndexRebuild::restore_index(RestoreScope scope, Callback<> callback) {
   callbacks_.push_back(std::move(callback));
   // That pass reads every manifest.
-  if (context_.config.rebuild_index && !context_.is_index_complete) return;
+  if (context_.config.rebuild_index && !context_.archive.is_index_complete()) return;
   request_pass(scope);
 }
 
 // A page of another pass may be in progress, so list_page() replaces that pass.
 void IndexRebuild::request_pass(RestoreScope scope) {
-  if (context_.is_index_complete) timer_.time = TimePoint{};
+  if (context_.archive.is_index_complete()) timer_.time = TimePoint{};
   if (requested_scope_ != RestoreScope::kAll) requested_scope_ = scope;
-  context_.is_index_complete = false;
-  context_.has_optional_pass_failed = false;
+  context_.archive.set_index_phase(IndexPhase::kIncomplete);
   // The coordinator suspends itself for recent manifests, and only until it has its history.
   if (scope != RestoreScope::kAll) return;
   is_full_pass_required_ = true;
   grace_end_ = kNever;
-  set_rebuilding(true);
+  context_.archive.set_rebuilding(true);
 }
 
 std::string IndexRebuild::get_last_manifest_key() const {
   const std::string key(to_string_view(context_.store.get_metadata(kLastManifestKey)));
-  return key.starts_with(context_.read_layout->get_manifest_prefix()) ? key : "";
+  return key.starts_with(context_.archive.get_layout().get_manifest_prefix()) ? key : "";
 }
 
 bool IndexRebuild::is_pass_required() const {
@@ -63,7 +62,7 @@ bool IndexRebuild::is_pass_required() const {
 }
 
 IndexRebuild::Pass IndexRebuild::plan_pass(RestoreScope scope) const {
-  const bool is_owner = context_.read_layout->is_owner;
+  const bool is_owner = context_.archive.get_layout().is_owner;
   if (scope == RestoreScope::kAll) return {.ends_with_format1 = is_owner};
   const std::string last_key = get_last_manifest_key();
   // The manifests of format 1 may be another installation's, and would mark events as delivered.
@@ -74,13 +73,8 @@ IndexRebuild::Pass IndexRebuild::plan_pass(RestoreScope scope) const {
   if (context_.is_single_server) return {.last_key = last_key};
   const std::uint64_t sequence =
       std::max(get_restore_sequence(context_.store), kMaxClockSkewMilliseconds);
-  return {.last_key =
-              make_manifest_key(*context_.read_layout, sequence - kMaxClockSkewMilliseconds, {})};
-}
-
-void IndexRebuild::set_rebuilding(bool is_rebuilding) {
-  if (std::exchange(context_.statistics.is_rebuilding, is_rebuilding) == is_rebuilding) return;
-  context_.coordinator.set_rebuilding(is_rebuilding);
+  return {.last_key = make_manifest_key(context_.archive.get_layout(),
+                                        sequence - kMaxClockSkewMilliseconds, {})};
 }
 
 TimePoint IndexRebuild::get_grace_end() const {
@@ -89,14 +83,14 @@ TimePoint IndexRebuild::get_grace_end() const {
 }
 
 TimePoint IndexRebuild::get_next_deadline() const {
-  if (context_.is_index_complete) return kNever;
-  return std::min(get_grace_end(), context_.read_layout ? timer_.time : kNever);
+  if (context_.archive.is_index_complete()) return kNever;
+  return std::min(get_grace_end(), context_.archive.is_readable() ? timer_.time : kNever);
 }
 
 void IndexRebuild::process(TimePoint now) {
   if (now >= get_grace_end()) {
     grace_end_ = kNever;
-    set_rebuilding(false);
+    context_.archive.set_rebuilding(false);
   }
   if (now >= get_next_deadline()) list_page();
 }
@@ -105,9 +99,9 @@ void IndexRebuild::list_page() {
   timer_.time = kNever;
   if (const auto scope = std::exchange(requested_scope_, std::nullopt)) pass_ = plan_pass(*scope);
   if (pass_->is_listed) return restore_keys(pass_->damaged_keys, {});
-  context_.get_manifest_source().list_objects(
+  context_.target->list_objects(
       pass_->is_in_format1 ? kFormat1ManifestDirectory
-                           : context_.read_layout->get_manifest_prefix(),
+                           : context_.archive.get_layout().get_manifest_prefix(),
       pass_->last_key,
       context_.defer_callback([this](const Expected<KeyPage>& page) { restore_page(page); }));
 }
@@ -121,7 +115,7 @@ void IndexRebuild::restore_keys(std::vector<std::string> keys, KeyPage page) {
   if (keys.empty()) return finish_page(page);
   if (context_.is_single_server) {
     grace_end_ = kNever;
-    set_rebuilding(true);
+    context_.archive.set_rebuilding(true);
   }
   const auto handle_result = [this, page = std::move(page), count = keys.size()](
                                  const Expected<std::vector<std::string>>& damaged_keys) {
@@ -161,7 +155,7 @@ void IndexRebuild::finish_page(const KeyPage& page) {
 }
 
 void IndexRebuild::finish_pass() {
-  if (!context_.read_layout) return;  // The target was just mounted.
+  if (!context_.archive.is_readable()) return;  // The target was just mounted.
   // Any upload, or any removal, may be in a damaged manifest alone.
   if (is_pass_required() && !pass_->damaged_keys.empty()) {
     return handle_failure(
@@ -172,12 +166,14 @@ void IndexRebuild::finish_pass() {
   }
   // An operator expects manifests.
   if (context_.config.rebuild_index && pass_->manifest_count == 0 &&
-      (!context_.external_check || !context_.read_layout->is_owner)) {
+      (!context_.archive.get_external_check() || !context_.archive.get_layout().is_owner)) {
     requested_scope_ = RestoreScope::kAll;
-    if (!context_.external_check) return handle_failure(context_.external_check.error());
-    return handle_failure({ErrorCause::kWrongCluster,
-                           fmt::format("the archive has no manifest of cluster {}; see its {}",
-                                       to_hex(context_.read_layout->cluster_id), kOwnerKey)});
+    if (!context_.archive.get_external_check())
+      return handle_failure(context_.archive.get_external_check().error());
+    return handle_failure(
+        {ErrorCause::kWrongCluster,
+         fmt::format("the archive has no manifest of cluster {}; see its {}",
+                     to_hex(context_.archive.get_layout().cluster_id), kOwnerKey)});
   }
   const Pass pass = *std::exchange(pass_, std::nullopt);
   timer_.record_success();
@@ -186,20 +182,22 @@ void IndexRebuild::finish_pass() {
   }
   // The prefix alone records that a pass has ended.
   const std::string last_key =
-      std::max(pass.last_format2_key, context_.read_layout->get_manifest_prefix());
+      std::max(pass.last_format2_key, context_.archive.get_layout().get_manifest_prefix());
   if (pass.damaged_keys.empty() && last_key > get_last_manifest_key()) {
-    store_last_manifest_key(context_, *context_.read_layout, last_key);
+    store_last_manifest_key(context_, context_.archive.get_layout(), last_key);
   }
   grace_end_ = kNever;
   is_full_pass_required_ = false;
-  context_.is_index_complete = true;
-  set_rebuilding(false);
+  context_.archive.set_index_phase(IndexPhase::kComplete);
+  context_.archive.set_rebuilding(false);
   for (const Callback<>& callback : std::exchange(callbacks_, {})) callback({});
 }
 
 void IndexRebuild::handle_failure(const Error& error) {
   timer_.record_failure("reading the manifests", error, context_.jobs.get_time());
-  context_.has_optional_pass_failed |= !is_pass_required() && timer_.consecutive_failure_count > 1;
+  if (!is_pass_required() && timer_.consecutive_failure_count > 1) {
+    context_.archive.set_index_phase(IndexPhase::kStalled);
+  }
 }
 
 }  // namespace haul::exporter

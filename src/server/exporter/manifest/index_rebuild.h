@@ -40,7 +40,6 @@ class IndexRebuild final : public Task {
   // Empty if this disk has written or restored none under the present cluster id.
   [[nodiscard]] std::string get_last_manifest_key() const;
   [[nodiscard]] bool is_pass_required() const;
-  void set_rebuilding(bool is_rebuilding);
   [[nodiscard]] TimePoint get_grace_end() const;
   void list_page();
   void restore_page(const Expected<KeyPage>& page);

@@ -33,7 +33,7 @@ class ManifestCheck final : public Operation<std::uint64_t> {
   void start() {
     const std::optional<storage::ManifestReference>& reference = version_.state.manifest;
     if (!reference) return read_state();
-    key_ = make_manifest_key(*context_.layout, reference->sequence, reference->sha256);
+    key_ = make_manifest_key(context_.archive.get_layout(), reference->sequence, reference->sha256);
     context_.target->get_object(
         key_, 0, kMaxManifestSize, bind_step([this](const Expected<ObjectRange>& range) {
           range ? decode_manifest(range->bytes) : handle_error(range.error());

@@ -38,7 +38,7 @@ class ManifestRestore final : public Operation<std::vector<std::string>> {
 
  private:
   void list_markers(const std::string& after) {
-    context_.get_manifest_source().list_objects(
+    context_.target->list_objects(
         layout_.get_superseded_prefix(), after, bind_success_step([this](const KeyPage& page) {
           for (const std::string& key : page.keys) superseded_versions_.add_marker(key);
           page.is_truncated ? list_markers(page.keys.back()) : send_requests();
@@ -62,7 +62,7 @@ class ManifestRestore final : public Operation<std::vector<std::string>> {
 
   void read_manifest(const std::string& key) {
     ++read_count_;
-    context_.get_manifest_source().get_object(
+    context_.target->get_object(
         key, 0, kMaxManifestSize, bind_step([this, key](const Expected<ObjectRange>& range) {
           --read_count_;
           handle_manifest(key, range.and_then([&](const ObjectRange& manifest) {
@@ -123,8 +123,6 @@ class ManifestRestore final : public Operation<std::vector<std::string>> {
   }
 
   void write_marker(const std::string& key) {
-    if (context_.reads_former_target && !context_.layout)
-      return finish_commit(get_outcome(context_.layout));
     store_metadata(context_, key, Payload::create({'\n'}),
                    bind_step([this](const Expected<StoredObject>& result) {
                      finish_commit(get_outcome(result));

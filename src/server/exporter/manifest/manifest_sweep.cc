@@ -52,7 +52,7 @@ std::uint64_t ManifestSweep::get_start_sequence() const {
 }
 
 void ManifestSweep::list_page() {
-  const KeyLayout& layout = *context_.layout;
+  const KeyLayout& layout = context_.archive.get_layout();
   context_.target->list_objects(
       layout.get_manifest_prefix(),
       std::max(last_listed_key_, make_manifest_key(layout, get_start_sequence(), {})),

@@ -88,18 +88,12 @@ void ManifestWriter::process(TimePoint now) {
                  [this, layout, key, sha256 = payload.sha256,
                   callbacks = std::move(batch.callbacks)](const auto& result) {
                    is_writing_ = false;
-                   bool is_referenced = false;
                    for (const auto& [revision, callback] : callbacks) {
                      if (!callback) continue;
-                     is_referenced = true;
                      const storage::ManifestReference reference{revision, last_sequence_, sha256};
                      callback(result.map([&](const StoredObject&) { return reference; }));
                    }
                    if (!result) return;
-                   if (is_referenced && !context_.is_single_server) {
-                     context_.store.put_metadata(kWrittenManifestKey, {key.begin(), key.end()},
-                                                 [](const Expected<>&) {});
-                   }
                    save_last_key(layout, key);
                  });
 }
@@ -111,7 +105,8 @@ void ManifestWriter::advance_last_key(const storage::UploadRecord& record) {
     return;
   }
   advance_sequence();
-  save_last_key(*context_.layout, make_manifest_key(*context_.layout, last_sequence_, {}));
+  save_last_key(context_.archive.get_layout(),
+                make_manifest_key(context_.archive.get_layout(), last_sequence_, {}));
 }
 
 void ManifestWriter::advance_sequence() {
@@ -128,7 +123,7 @@ void ManifestWriter::advance_sequence() {
 }
 
 void ManifestWriter::save_last_key(const KeyLayout& layout, const std::string& key) {
-  if (!context_.is_index_complete || context_.coordinator.may_lack_history()) return;
+  if (!context_.archive.is_index_complete() || context_.coordinator.may_lack_history()) return;
   store_last_manifest_key(context_, layout, key);
 }
 

@@ -5,10 +5,6 @@
 
 namespace haul::exporter {
 
-// In the metadata of a cluster member's store: the key of the last manifest that it has written
-// for a record to reference.
-inline constexpr const char* kWrittenManifestKey = "export_written_manifest";
-
 // The store's metadata holds the key of the last manifest that this disk has written or restored.
 inline constexpr const char* kLastManifestKey = "export_last_manifest";
 // A key with the median clock's time at which kLastManifestKey was stored. It exists only while a

@@ -85,8 +85,8 @@ void VerifiedReader::store_hash_list(const storage::ExportRecord& object,
                                      const std::vector<Sha256State>& hashes) {
   const std::optional<std::string> list_key = find_hash_list_key(object.key, object.size);
   std::optional<Buffer> list = encode_hash_list(hashes, {object.size, *object.sha256});
-  if (!list_key || !list || !context_.layout ||
-      !list_key->starts_with(context_.layout->get_root())) {
+  if (!list_key || !list || !context_.archive.is_writable() ||
+      !list_key->starts_with(context_.archive.get_layout().get_root())) {
     return;
   }
   // A removal may have ended before the write.

@@ -27,6 +27,22 @@ void ScriptedCoordinator::commit_state(upload::VersionKey key, storage::UploadSt
       key, state, [callback](const auto& result) { callback(get_outcome(result)); });
 }
 
+void ScriptedCoordinator::merge_archive_register(const catalog::ArchiveRegister& other) {
+  archive.archive_register = catalog::merge_registers(archive.archive_register, other);
+}
+
+void ScriptedCoordinator::announce_archive_location(catalog::LocationHash location) {
+  archive.configured_location = location;
+  announce_archive_pass({}, {});
+}
+
+void ScriptedCoordinator::announce_archive_pass(const catalog::ArchiveRegister& pass_register,
+                                                catalog::PassResult result) {
+  const bool is_current = pass_register.has_same_round(archive.archive_register);
+  archive.pass = is_current ? result : catalog::PassResult();
+  merge_archive_register(catalog::advance_register(archive, std::span(&archive, 1), map_version));
+}
+
 void ScriptedWebhook::send_event(CompletionEvent event, Callback<> callback) {
   const auto json = nlohmann::json::parse(event.json);
   const RequestFault fault = select_fault ? select_fault(json) : RequestFault();

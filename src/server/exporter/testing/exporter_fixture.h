@@ -31,8 +31,6 @@ class ScriptedCoordinator final : public catalog::Coordinator {
     return is_id_known ? std::optional(id) : std::nullopt;
   }
   [[nodiscard]] std::string get_member_tag() const override { return "member"; }
-  [[nodiscard]] bool has_peers() const override { return false; }
-  [[nodiscard]] bool may_be_replica() const override { return true; }
   [[nodiscard]] bool may_replace_cluster(const catalog::ArchivedCluster&) const override {
     return false;
   }
@@ -44,11 +42,21 @@ class ScriptedCoordinator final : public catalog::Coordinator {
     return restore_sequence = std::max(restore_sequence, sequence);
   }
   void set_rebuilding(bool value) override { is_rebuilding = value; }
+  [[nodiscard]] const catalog::ArchiveRegister& get_archive_register() const override {
+    return archive.archive_register;
+  }
+  void merge_archive_register(const catalog::ArchiveRegister& other) override;
+  void announce_archive_location(catalog::LocationHash location) override;
+  void announce_archive_pass(const catalog::ArchiveRegister& pass_register,
+                             catalog::PassResult result) override;
+  [[nodiscard]] std::uint64_t get_stable_map_version() const override { return map_version; }
 
   std::map<upload::VersionKey, storage::UploadState> peer_states;
   std::uint64_t max_committed_size = UINT64_MAX;
   std::optional<std::size_t> rank = 0;
   catalog::ClusterId id{1};
+  catalog::ArchiveAnnouncement archive;
+  std::uint64_t map_version = 1;
   std::optional<std::int64_t> median_unix_seconds;  // By default, the store's clock.
   std::uint64_t restore_sequence = 0;
   bool is_history_unverified = false;

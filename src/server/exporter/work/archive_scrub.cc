@@ -22,9 +22,11 @@ constexpr std::size_t kMaxFailedKeyCount = 32;
 
 }  // namespace
 
-ArchiveScrub::ArchiveScrub(Context& context, ManifestWriter& manifests, TimePoint now)
+ArchiveScrub::ArchiveScrub(Context& context, ManifestWriter& manifests,
+                           const ArchiveVerification& verification, TimePoint now)
     : context_(context),
       manifests_(manifests),
+      verification_(verification),
       progress_(decode_tagged<Progress>(Bytes(context.store.get_metadata(kProgressKey)))
                     .value_or(Progress())) {
   if (progress_.last_pass_unix_seconds == 0) return;
@@ -35,7 +37,7 @@ ArchiveScrub::ArchiveScrub(Context& context, ManifestWriter& manifests, TimePoin
 }
 
 bool ArchiveScrub::has_target_changed() const {
-  return progress_.was_external != context_.external_check.has_value() ||
+  return progress_.was_external != context_.archive.get_external_check().has_value() ||
          progress_.could_evict != context_.may_evict();
 }
 
@@ -50,7 +52,7 @@ TimePoint ArchiveScrub::get_retry_time() const {
 }
 
 TimePoint ArchiveScrub::get_next_deadline() const {
-  if (context_.is_export_paused()) return kNever;
+  if (context_.is_export_paused() || verification_.is_advancing()) return kNever;
   if (has_target_changed()) return running_count_ == 0 ? TimePoint{} : kNever;
   return std::min(get_step_time(), get_retry_time());
 }
@@ -58,7 +60,7 @@ TimePoint ArchiveScrub::get_next_deadline() const {
 void ArchiveScrub::process(TimePoint now) {
   while (get_next_deadline() <= now) {
     if (has_target_changed()) {
-      progress_ = {.was_external = context_.external_check.has_value(),
+      progress_ = {.was_external = context_.archive.get_external_check().has_value(),
                    .could_evict = context_.may_evict(),
                    .is_requeueing = context_.may_evict()};
       page_.reset();
@@ -152,22 +154,20 @@ void ArchiveScrub::scrub_record(const storage::UploadRecord& record, TimePoint n
   if (context_.may_evict() && record.copy.get_stored_size() > 0 && !state.exports.empty()) {
     context_.store.mark_unprocessed(record.key, track_request<void>(record.key));
   }
-  if (progress_.is_requeueing || (state.exports.empty() && !state.removed_attempt.is_set())) return;
+  if (progress_.is_requeueing || !is_in_archive(state)) return;
   // A target that is not external may be this server's alone.
   const bool is_first_replica = context_.coordinator.get_replica_rank(record.key.truck) <= 0U;
-  if (!is_first_replica && context_.external_check) return;
-  if (context_.external_check) scrub_manifest(record, now);
+  if (!is_first_replica && context_.archive.get_external_check()) return;
+  if (context_.archive.get_external_check()) scrub_manifest(record, now);
   if (state.is_removed()) {
-    if (state.kept_attempt >= state.removed_attempt || !context_.is_index_complete) return;
+    if (state.kept_attempt >= state.removed_attempt || !context_.archive.is_index_complete())
+      return;
     charge_request(0, now);
-    // As with CheckDepth::kScrub: scrub_manifest() replaces the manifest that the check requires.
     return purge_version(context_, manifests_, record.key, state.seal,
-                         track_request<std::vector<std::string>>(record.key),
-                         /*checks_location=*/false);
+                         track_request<std::vector<std::string>>(record.key));
   }
-  if (!context_.external_check) return;
-  for (const storage::ExportRecord& object : state.exports) {
-    if (state.is_covered(object.attempt) || (object.is_partial && state.is_complete())) continue;
+  if (!context_.archive.get_external_check()) return;
+  for (const storage::ExportRecord& object : list_needed_objects(state)) {
     check_object(record.key, object, now);
   }
 }
@@ -177,7 +177,7 @@ void ArchiveScrub::scrub_manifest(const storage::UploadRecord& record, TimePoint
   check_manifest(context_, manifests_, {record.key, record.state},
                  [this, callback = track_request<std::uint64_t>(record.key)](
                      const Expected<std::uint64_t>& read_size) {
-                   step_time_ += compute_read_time(read_size.value_or(0));
+                   step_time_ += context_.config.compute_scrub_read_time(read_size.value_or(0));
                    callback(read_size);
                  });
 }
@@ -199,19 +199,14 @@ void ArchiveScrub::check_object(const upload::VersionKey& key, const storage::Ex
         !current && current.error().cause == ErrorCause::kFailed && object.tag.empty();
     callback(is_cold ? Expected<>() : get_outcome(current));
   };
-  check_recorded_object(context_, key, object, CheckDepth::kScrub,
+  check_recorded_object(context_, key, object, CheckDepth::kTag,
                         context_.defer_callback(handle_result));
 }
 
-Duration ArchiveScrub::compute_read_time(std::uint64_t byte_count) const {
-  return from_seconds(static_cast<double>(byte_count) /
-                      static_cast<double>(context_.config.scrub_bytes_per_second));
-}
-
 void ArchiveScrub::charge_request(std::uint64_t byte_count, TimePoint now) {
-  const Duration request_time =
-      from_seconds(1.0 / static_cast<double>(context_.config.scrub_objects_per_second));
-  step_time_ = std::max(step_time_, now) + std::max(request_time, compute_read_time(byte_count));
+  const ExportConfig& config = context_.config;
+  step_time_ = std::max(step_time_, now) + std::max(config.get_scrub_request_time(),
+                                                    config.compute_scrub_read_time(byte_count));
 }
 
 }  // namespace haul::exporter

@@ -3,13 +3,14 @@
 // object.
 #pragma once
 
-#include "server/exporter/manifest/manifest_writer.h"
+#include "server/exporter/work/archive_verification.h"
 
 namespace haul::exporter {
 
 class ArchiveScrub final : public Task {
  public:
-  ArchiveScrub(Context& context, ManifestWriter& manifests, TimePoint now);
+  ArchiveScrub(Context& context, ManifestWriter& manifests, const ArchiveVerification& verification,
+               TimePoint now);
 
   void process(TimePoint now) override;
   [[nodiscard]] TimePoint get_next_deadline() const override;
@@ -44,13 +45,13 @@ class ArchiveScrub final : public Task {
   void scrub_manifest(const storage::UploadRecord& record, TimePoint now);
   void check_object(const upload::VersionKey& key, const storage::ExportRecord& object,
                     TimePoint now);
-  [[nodiscard]] Duration compute_read_time(std::uint64_t byte_count) const;
   void charge_request(std::uint64_t byte_count, TimePoint now);
   template <typename Value>
   Callback<Value> track_request(const upload::VersionKey& key);
 
   Context& context_;
   ManifestWriter& manifests_;
+  const ArchiveVerification& verification_;  // Its pass has the rates meanwhile.
   Progress progress_;
   std::optional<storage::ScanPage> page_;  // Its remaining records, in reverse.
   std::size_t running_count_ = 0;

@@ -54,7 +54,7 @@ class EventDelivery final : public Operation<> {
   void commit_deliveries() {
     if (!has_delivered_) return merge_local_state();
     // Without this entry, a rebuild would only send the events again.
-    if (context_.layout) manifests_.write_entry(version_, nullptr);
+    if (context_.archive.is_writable()) manifests_.write_entry(version_, nullptr);
     context_.coordinator.commit_state(version_.key, version_.state,
                                       bind_success_step([this] { merge_local_state(); }));
   }

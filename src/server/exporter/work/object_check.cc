@@ -2,7 +2,6 @@
 
 #include "server/exporter/core/operation.h"
 #include "server/exporter/core/version_rules.h"
-#include "server/exporter/identity/split_archive.h"
 #include "server/exporter/object/checksum_list.h"
 #include "server/exporter/object/object_inspection.h"
 
@@ -30,7 +29,7 @@ class ObjectCheck final : public Operation<ExportRecord> {
         key_(std::move(key)),
         object_(std::move(object)),
         depth_(depth),
-        is_for_read_(is_for_read),
+        is_for_read_(is_for_read || depth == CheckDepth::kVerification),
         observer_(std::move(observer)) {}
 
   void start() {
@@ -59,10 +58,7 @@ class ObjectCheck final : public Operation<ExportRecord> {
   }
 
   void handle_inspection(const Inspection& inspection) {
-    if (!inspection.is_intact()) {
-      const std::string defect = "it " + inspection.defect;
-      return inspection.tag.empty() ? confirm_absence(defect) : commit_loss(defect);
-    }
+    if (!inspection.is_intact()) return handle_defect("it " + inspection.defect);
     tag_ = inspection.tag;
     if (!inspection.block_hashes.empty()) sha256_ = inspection.block_hashes.back().compute_digest();
     if (!find_checksum_list_key(object_.key)) return commit_changes();
@@ -70,43 +66,24 @@ class ObjectCheck final : public Operation<ExportRecord> {
     check_blocks(object_.sha256 ? object_.size - 1 : 0);
   }
 
-  void confirm_absence(const std::string& defect) {
-    if (depth_ == CheckDepth::kScrub || object_.status != ObjectStatus::kVerified ||
-        !context_.is_location_confirmed || !may_have_split_archive(context_)) {
-      return commit_loss(defect);
-    }
-    const auto check_location = [this, defect](const storage::UploadState& state) {
-      check_export_location(context_, state, object_.key,
-                            bind_success_step([this, defect] { commit_loss(defect); }));
-    };
-    context_.store.find_record(
-        key_, bind_step([this, check_location](const Expected<storage::UploadRecord>& record) {
-          // A replica reads no committed state, which may need a repair that awaits this check.
-          if (record && find_export_record(record->state, object_.key) != nullptr) {
-            return check_location(record->state);
-          }
-          read_committed_version(context_.coordinator, key_, {},
-                                 context_.defer_callback(bind_success_step(
-                                     [check_location](const CommittedVersion& committed) {
-                                       check_location(committed.version.state);
-                                     })));
-        }));
-  }
-
   void check_blocks(std::uint64_t offset) {
     if (offset == object_.size) return commit_changes();
     read_checked_range(context_, object_, offset,
                        bind_step([this, offset](const Expected<ObjectRange>& range) {
                          if (range) return check_blocks(offset + range->bytes.size());
-                         if (is_defect(range.error())) return commit_loss(range.error().message);
+                         if (is_defect(range.error())) return handle_defect(range.error().message);
                          finish(make_unexpected(range.error()));
                        }));
   }
 
   void commit_changes() {
+    // A copy elsewhere may serve a read, but justifies no deletion.
+    const bool is_archive = context_.archive.is_location_current();
+    if (!is_archive && !is_for_read_)
+      return report_unavailable("it is not in the cluster's archive");
     ExportRecord current = object_;
     current.status = ObjectStatus::kVerified;
-    current.is_copy |= context_.config.evict && external_check_.has_value();
+    current.is_copy |= is_archive && context_.config.evict && external_check_.has_value();
     current.tag = tag_;
     if (lacks_checksum(current)) current.sha256 = sha256_;
     if (current == object_) return finish(current);
@@ -116,27 +93,52 @@ class ObjectCheck final : public Operation<ExportRecord> {
   }
 
   [[nodiscard]] bool is_moved_archive() const {
-    return !context_.external_check && context_.has_mount_token;
+    return !context_.archive.get_external_check() && context_.archive.has_mount_token();
   }
 
-  void commit_loss(const std::string& defect) {
-    if (!context_.is_location_confirmed) {
-      return finish(make_error(ErrorCause::kUnavailable, "cannot read object {}: {}; {}",
-                               object_.key, defect, context_.layout.error().message));
-    }
+  void handle_defect(const std::string& defect) {
     // An object that is no copy may be in another server's own directory.
     if (!external_check_ && !(is_moved_archive() && object_.is_copy)) {
-      return finish(make_error(ErrorCause::kUnavailable,
-                               "cannot read object {}: {}; the archive may be unmounted, since {}",
-                               object_.key, defect, external_check_.error().message));
+      return report_unproven_loss(
+          defect, "the archive may be unmounted, since " + external_check_.error().message);
     }
+    if (!context_.archive.is_location_current()) return report_unavailable(defect);
+    if (object_.status != ObjectStatus::kVerified ||
+        (was_confirmed_ && context_.archive.is_location_confirmed())) {
+      return commit_loss(defect);
+    }
+    // The former archive may have the object. It is written again if this disk has its bytes.
+    context_.store.find_record(
+        key_, bind_success_step([this, defect](const storage::UploadRecord& record) {
+          if (!object_.is_partial && record.copy.is_verified()) {
+            return commit_loss(defect, /*is_reported=*/false);
+          }
+          report_unproven_loss(defect,
+                               "the archive may be an incomplete copy; run `haul archive verify`");
+        }));
+  }
+
+  void report_unavailable(const std::string& defect) {
+    finish(make_error(ErrorCause::kUnavailable, "cannot use object {}: {}; {}", object_.key, defect,
+                      describe_location_mismatch(context_.coordinator.get_archive_register())));
+  }
+
+  void report_unproven_loss(const std::string& defect, const std::string& explanation) {
+    if (depth_ == CheckDepth::kVerification)
+      return finish(make_error(ErrorCause::kDamaged, "{}", defect));
+    finish(make_error(ErrorCause::kUnavailable, "cannot read object {}: {}; {}", object_.key,
+                      defect, explanation));
+  }
+
+  void commit_loss(const std::string& defect, bool is_reported = true) {
     const auto error = make_error(ErrorCause::kDamaged, "the archive has lost object {} of {}: {}",
                                   object_.key, storage::describe_upload(key_), defect);
     if (object_.status != ObjectStatus::kVerified) return finish(error);
     object_.status = ObjectStatus::kLost;
     context_.coordinator.commit_state(
-        key_, {.exports = {object_}}, bind_step([this, error](const Expected<>& result) {
-          context_.losses.report_loss({key_, object_, error.value().message});
+        key_, {.exports = {object_}},
+        bind_step([this, error, is_reported](const Expected<>& result) {
+          if (is_reported) context_.losses.report_loss({key_, object_, error.value().message});
           finish(result ? error : make_unexpected(result.error()));
         }));
   }
@@ -147,6 +149,8 @@ class ObjectCheck final : public Operation<ExportRecord> {
   CheckDepth depth_;
   bool is_for_read_;  // An intact object then suffices, even on a target that is not external.
   catalog::ProgressObserver observer_;
+  // The object may have been copied between a request and a later confirmation.
+  const bool was_confirmed_ = context_.archive.is_location_confirmed();
   Expected<> external_check_;
   std::string tag_;
   std::optional<Sha256Digest> sha256_;  // If the object was read.

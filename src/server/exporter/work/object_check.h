@@ -7,15 +7,17 @@
 namespace haul::exporter {
 
 enum class CheckDepth : std::uint8_t {
-  kTag,    // An unchanged tag suffices, if the target's tags are reliable.
-  kScrub,  // As kTag, but a missing object is lost even without its manifest; see split_archive.h.
+  kTag,  // An unchanged tag suffices, if the target's tags are reliable.
+  // As kTag, also on a target that is not external. A defect is kDamaged even where it proves no
+  // loss.
+  kVerification,
   kAfterRead,  // It always suffices, since a read with that tag has just ended.
   kContent,    // The object is read.
 };
 
 // Returns the object's current record, which is committed. Fails with kDamaged, after committing
 // the loss, if the object is missing or altered. Fails with another cause if the check cannot be
-// made, as on a target that is not external: there, absence proves nothing.
+// made, as on a target that is not external or not confirmed: there, absence proves nothing.
 void check_recorded_object(Context& context, upload::VersionKey key, storage::ExportRecord object,
                            CheckDepth depth, Callback<storage::ExportRecord> callback,
                            catalog::ProgressObserver observer = nullptr);

@@ -38,7 +38,7 @@ class LockCheck final : public Operation<catalog::LockReport> {
       return context_.jobs.post(bind_step([this] { finish(report_); }));
     }
     // Another location's answer says nothing about the objects.
-    if (const Expected<> writable = get_outcome(context_.layout); !writable) {
+    if (const Expected<> writable = context_.archive.check_writable(); !writable) {
       return context_.jobs.post(
           bind_step([this, error = writable.error()] { finish(make_unexpected(error)); }));
     }
@@ -98,10 +98,10 @@ class IntentExecution final : public Operation<UploadState> {
     if (get_state().is_covered(intent_.attempt)) return finish(make_tombstone());
     if (get_state().removal_intent != intent_)
       return finish(make_unexpected(describe_cancellation("")));
-    if (const Expected<> writable = get_outcome(context_.layout); !writable) {
+    if (const Expected<> writable = context_.archive.check_writable(); !writable) {
       return finish(make_unexpected(writable.error()));
     }
-    const KeyLayout& layout = *context_.layout;
+    const KeyLayout& layout = context_.archive.get_layout();
     if (!layout.is_owner || !has_migrated_attempt(get_state())) return plan_keys(false);
     find_other_cluster(*context_.target, layout.cluster_id,
                        bind_success_step([this](bool is_shared) { plan_keys(is_shared); }));
@@ -109,7 +109,7 @@ class IntentExecution final : public Operation<UploadState> {
 
   // Only the objects with the version's bytes. The purge after the tombstone deletes the others.
   void plan_keys(bool is_shared) {
-    const KeyLayout& layout = *context_.layout;
+    const KeyLayout& layout = context_.archive.get_layout();
     keys_ = list_undeleted_keys(get_state());
     if (has_later_attempt()) {
       if (keys_.empty()) return cancel_intent("");

@@ -26,7 +26,7 @@ class VersionExport final : public Operation<> {
         manifests_(manifests),
         checker_(checker),
         record_(std::move(record)),
-        layout_(*context.layout),
+        layout_(context.archive.get_layout()),
         may_evict_(context.may_evict()) {}
 
   // A completion that relies on this copy after begin_eviction() cancels the eviction, and one
@@ -40,6 +40,9 @@ class VersionExport final : public Operation<> {
 
  private:
   void select_object(const CommittedVersion& committed) {
+    if (const Expected<> writable = context_.archive.check_writable(); !writable) {
+      return finish(writable);
+    }
     version_ = committed.version;
     const storage::UploadState& state = version_.state;
     if (state.is_complete() != record_.state.is_complete() || state.seal != record_.state.seal ||
@@ -102,7 +105,7 @@ class VersionExport final : public Operation<> {
   void write_object(storage::ExportRecord object) {
     object_ = std::move(object);
     object_->is_copy = may_evict_;
-    if (!context_.is_index_complete) {
+    if (!context_.archive.is_index_complete()) {
       object_->revision = std::max(object_->revision, kUncheckedRevision);
     }
     store_copy(context_, record_.key, {object_->size, *object_->sha256},
@@ -186,7 +189,8 @@ class VersionExport final : public Operation<> {
     context_.store.merge_state(
         record_.key, storage::merge_states(version_.state, {.exports = {*object_}}),
         bind_success_step([this](storage::UploadRecord record) {
-          if (record.copy != record_.copy || record.state.is_covered(object_->attempt) ||
+          if (!context_.archive.is_writable() || record.copy != record_.copy ||
+              record.state.is_covered(object_->attempt) ||
               record.find_copy_owner() > object_->attempt ||
               record.state.removal_intent != version_.state.removal_intent ||
               record.state.is_complete() != version_.state.is_complete() ||

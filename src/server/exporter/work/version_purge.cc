@@ -5,7 +5,6 @@
 #include "server/exporter/core/operation.h"
 #include "server/exporter/core/version_rules.h"
 #include "server/exporter/identity/archive_owner.h"
-#include "server/exporter/identity/split_archive.h"
 
 namespace haul::exporter {
 namespace {
@@ -13,20 +12,19 @@ namespace {
 class VersionPurge final : public Operation<std::vector<std::string>> {
  public:
   VersionPurge(Context& context, ManifestWriter& manifests, catalog::Version version,
-               bool checks_location, ResultCallback callback)
+               ResultCallback callback)
       : Operation(std::move(callback)),
         context_(context),
         manifests_(manifests),
-        committed_{std::move(version)},
-        checks_location_(checks_location) {}
+        committed_{std::move(version)} {}
 
   void start() {
-    if (!context_.layout) {
+    if (const Expected<> writable = context_.archive.check_writable(); !writable) {
       return context_.jobs.post(
-          bind_step([this, error = context_.layout.error()] { finish(make_unexpected(error)); }));
+          bind_step([this, error = writable.error()] { finish(make_unexpected(error)); }));
     }
-    layout_ = *context_.layout;
-    read_state(checks_location_ ? &VersionPurge::check_location : &VersionPurge::inspect_archive);
+    layout_ = context_.archive.get_layout();
+    read_state(&VersionPurge::inspect_archive);
   }
 
  private:
@@ -40,17 +38,11 @@ class VersionPurge final : public Operation<std::vector<std::string>> {
                            }));
   }
 
-  // Deleting a missing key succeeds, also in a target that never had the object.
-  void check_location() {
-    const auto object = std::ranges::find_if(get_state().exports, [this](const auto& candidate) {
-      return is_undeleted(get_state(), candidate);
-    });
-    if (!get_state().is_removed() || object == get_state().exports.end()) return inspect_archive();
-    check_export_location(context_, get_state(), object->key,
-                          bind_success_step([this] { inspect_archive(); }));
-  }
-
+  // The read has delivered the register. Deleting a missing key succeeds in a former archive too.
   void inspect_archive() {
+    if (const Expected<> writable = context_.archive.check_writable(); !writable) {
+      return finish(make_unexpected(writable.error()));
+    }
     if (!get_state().is_removed()) return write_manifest();
     unlisted_prefixes_ = list_partial_prefixes(layout_, committed_.version);
     if (!layout_.is_owner || !has_migrated_attempt(get_state())) return list_partial_keys("");
@@ -110,9 +102,9 @@ class VersionPurge final : public Operation<std::vector<std::string>> {
       return object.is_copy && object.status != storage::ObjectStatus::kDeleted;
     };
     const auto copy = std::ranges::find_if(get_state().exports, is_undeleted_copy);
-    if (!context_.external_check && !context_.has_mount_token &&
+    if (!context_.archive.get_external_check() && !context_.archive.has_mount_token() &&
         copy != get_state().exports.end() && !std::exchange(is_copy_sought_, true)) {
-      return find_moved_copy(copy->key, context_.external_check.error());
+      return find_moved_copy(copy->key, context_.archive.get_external_check().error());
     }
     plan_ = plan_deletion(layout_, committed_, findings_);
     if (get_state().purged_attempt >= get_state().removed_attempt) return delete_next_object();
@@ -214,7 +206,6 @@ class VersionPurge final : public Operation<std::vector<std::string>> {
   ManifestWriter& manifests_;
   KeyLayout layout_;
   CommittedVersion committed_;
-  bool checks_location_;
   std::set<std::string> unlisted_prefixes_;
   ArchiveFindings findings_;
   DeletionPlan plan_;
@@ -229,10 +220,10 @@ class VersionPurge final : public Operation<std::vector<std::string>> {
 
 void purge_version(Context& context, ManifestWriter& manifests, upload::VersionKey key,
                    const std::optional<upload::Seal>& expected_seal,
-                   Callback<std::vector<std::string>> callback, bool checks_location) {
+                   Callback<std::vector<std::string>> callback) {
   start_operation<VersionPurge>(context, manifests,
                                 catalog::Version{std::move(key), {.seal = expected_seal}},
-                                checks_location, std::move(callback));
+                                std::move(callback));
 }
 
 }  // namespace haul::exporter

@@ -7,9 +7,8 @@ namespace haul::exporter {
 
 // As catalog::Archive::delete_objects(). It may be repeated at any time, on any server: it acts
 // only on what two current replicas report. `expected_seal` may be empty or wrong.
-// With `checks_location`, it first calls check_export_location().
 void purge_version(Context& context, ManifestWriter& manifests, upload::VersionKey key,
                    const std::optional<upload::Seal>& expected_seal,
-                   Callback<std::vector<std::string>> callback, bool checks_location = true);
+                   Callback<std::vector<std::string>> callback);
 
 }  // namespace haul::exporter

@@ -92,7 +92,8 @@ std::optional<Work> WorkPlanner::plan_export(const storage::UploadRecord& record
                               has_recent_write(record.key);
   const bool may_get_object = is_recent && may_get_late_object(state);
   // An unread manifest may record that other hosts have written the same key again.
-  if ((has_late_write || may_get_object) && !needs_purge(state) && !context_.is_index_complete) {
+  if ((has_late_write || may_get_object) && !needs_purge(state) &&
+      !context_.archive.is_index_complete()) {
     return Work{.postponement = kCatchUpPollInterval};
   }
   if (has_late_write) {

@@ -38,7 +38,7 @@ class WorkPlanner {
   TimePoint start_time_ = context_.jobs.get_time();
   // Includes the second of the start only if the previous process exported to this target.
   std::int64_t max_inherited_unix_seconds_ =
-      context_.store.get_unix_seconds() - (context_.is_location_confirmed ? 0 : 1);
+      context_.store.get_unix_seconds() - (context_.archive.is_location_current() ? 0 : 1);
   RecentTable<TimePoint> write_end_times_;
 };
 

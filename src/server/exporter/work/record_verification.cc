@@ -1,0 +1,132 @@
+#include "server/exporter/work/record_verification.h"
+
+#include <algorithm>
+
+#include "server/exporter/core/operation.h"
+#include "server/exporter/core/version_rules.h"
+#include "server/exporter/manifest/manifest_check.h"
+#include "server/exporter/work/object_check.h"
+#include "server/exporter/work/version_purge.h"
+
+namespace haul::exporter {
+namespace {
+
+using storage::ExportRecord;
+
+class RecordVerification final : public Operation<VerificationResult> {
+ public:
+  RecordVerification(Context& context, ManifestWriter& manifests, upload::VersionKey key,
+                     ResultCallback callback)
+      : Operation(std::move(callback)),
+        context_(context),
+        manifests_(manifests),
+        key_(std::move(key)) {}
+
+  void start() {
+    context_.store.find_record(key_, bind_success_step([this](storage::UploadRecord record) {
+                                 record_ = std::move(record);
+                                 objects_ = list_needed_objects(record_.state);
+                                 result_.upload_count = objects_.empty() ? 0 : 1;
+                                 check_next_object();
+                               }));
+  }
+
+ private:
+  void check_next_object() {
+    if (objects_.empty()) return purge_objects();
+    const ExportRecord object = std::move(objects_.back());
+    objects_.pop_back();
+    const auto handle_result = [this, object](const Expected<ExportRecord>& current) {
+      if (!context_.target->has_reliable_tags() || !current || current->tag != object.tag) {
+        result_.read_size += object.size;
+      }
+      if (current) return check_next_object();
+      if (current.error().is_temporary()) return finish(make_unexpected(current.error()));
+      read_committed_version(
+          context_.coordinator, key_, record_.state.seal,
+          bind_success_step([this, object, error = current.error()](const auto& committed) {
+            handle_defect(object, error, committed.version.state);
+          }));
+    };
+    check_recorded_object(context_, key_, object, CheckDepth::kVerification,
+                          bind_step(handle_result));
+  }
+
+  // This disk may have missed a removal, or a later write of the object.
+  void handle_defect(const ExportRecord& object, const Error& error,
+                     const storage::UploadState& committed) {
+    const std::vector<ExportRecord> needed = list_needed_objects(committed);
+    const auto current = std::ranges::find(needed, object.key, &ExportRecord::key);
+    if (current == needed.end() || committed.has_pending_intent()) return check_next_object();
+    const bool is_lost = current->status != storage::ObjectStatus::kVerified;
+    if (is_lost && find_covering_object(committed, record_.copy) != nullptr && !object.is_partial) {
+      return check_next_object();
+    }
+    if (is_lost ? !object.is_partial && needs_object(committed, record_.copy)
+                : error.cause == ErrorCause::kDamaged && current->tag != object.tag &&
+                      current->revision > object.revision) {
+      return finish(
+          make_error(ErrorCause::kUnavailable, "object {} is being written again", object.key));
+    }
+    result_.defects.push_back({object.key, error.message});
+    check_next_object();
+  }
+
+  // A copy of the archive may precede the removal.
+  void purge_objects() {
+    const storage::UploadState& state = record_.state;
+    if (!state.is_removed() || state.kept_attempt >= state.removed_attempt) return check_entry();
+    purge_version(context_, manifests_, key_, state.seal, bind_step([this](const auto& result) {
+                    if (record_outcome(get_outcome(result))) check_entry();
+                  }));
+  }
+
+  void check_entry() {
+    check_manifest(context_, manifests_, {key_, record_.state},
+                   bind_step([this](const Expected<std::uint64_t>& read_size) {
+                     result_.read_size += read_size.value_or(0);
+                     if (record_outcome(get_outcome(read_size))) finish(std::move(result_));
+                   }));
+  }
+
+  // Returns false if it has ended the operation.
+  bool record_outcome(const Expected<>& outcome) {
+    if (outcome) return true;
+    if (outcome.error().is_temporary()) {
+      finish(make_unexpected(outcome.error()));
+      return false;
+    }
+    result_.defects.push_back(
+        {"", fmt::format("{}: {}", storage::describe_upload(key_), outcome.error().message)});
+    return true;
+  }
+
+  Context& context_;
+  ManifestWriter& manifests_;
+  upload::VersionKey key_;
+  storage::UploadRecord record_;
+  std::vector<ExportRecord> objects_;  // Those that are not checked yet.
+  VerificationResult result_;
+};
+
+}  // namespace
+
+bool is_in_archive(const storage::UploadState& state) {
+  return !state.exports.empty() || state.removed_attempt.is_set();
+}
+
+std::vector<ExportRecord> list_needed_objects(const storage::UploadState& state) {
+  std::vector<ExportRecord> objects = state.exports;
+  std::erase_if(objects, [&](const ExportRecord& object) {
+    return state.is_covered(object.attempt) || object.status == storage::ObjectStatus::kDeleted ||
+           (object.is_partial && state.is_complete());
+  });
+  return objects;
+}
+
+void verify_record(Context& context, ManifestWriter& manifests, upload::VersionKey key,
+                   Callback<VerificationResult> callback) {
+  start_operation<RecordVerification>(context, manifests, std::move(key), std::move(callback));
+}
+
+}  // namespace haul::exporter
