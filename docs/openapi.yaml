@@ -463,6 +463,7 @@ components:
         spool_capacity_bytes: {type: integer}
         dropped_file_count: {type: integer, description: Unsaved files deleted for free space.}
         dropped_bytes: {type: integer}
+        gap_count: {type: integer, description: Saved gap records of followed logs.}
         last_drop_time: {type: [string, "null"], format: date-time}
         links:
           type: array

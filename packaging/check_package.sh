@@ -41,8 +41,6 @@ check_deleted_log() {
   echo sent | tee original > /var/spool/haul/engine.log
   wait_until is_log_saved --partial
   wait_until has_stored_log
-  # The stored description starts with the number of the log's record.
-  wait_until grep -aq '^[1-9]' "$(find /proc/1/fd -lname '*haul-log-description*')"
   systemctl kill --signal STOP haul-agent
   echo unsent | tee -a original >> /var/spool/haul/engine.log
   rm /var/spool/haul/engine.log

@@ -49,9 +49,9 @@ os.execve(sys.argv[2], sys.argv[2:], os.environ | {"LISTEN_PID": str(os.getpid()
                         del self.names[descriptor]
         return len(self.names)
 
-    def has_record_number(self):
-        """Whether the only stored log's description starts with a number other than 0."""
-        return self.count_descriptors() == 2 and os.pread(list(self.names)[1], 1, 0) != b"0"
+    def has_log(self):
+        """A log is stored together with its description."""
+        return self.count_descriptors() == 2
 
     def start_agent(self, agent):
         variables = {"NOTIFY_SOCKET": "@" + self.socket.getsockname()[1:].decode(),
@@ -69,18 +69,19 @@ def has_open_file(agent, path):
     return False
 
 
-def has_backup(agent, size):
-    paths = list(agent.spool.glob(".haul-removing-*"))
-    with suppress(FileNotFoundError):
-        return (len(paths) == 1 and paths[0].name.startswith(".haul-removing-engine.")
-                and paths[0].stat().st_size == size)
+def has_capture(agent, size):
+    return size in map(len, agent.read_captures())
 
 
-def has_state_bytes(agent, expected):
+def has_header_bytes(agent, expected):
     with suppress(FileNotFoundError):
-        return any(expected in path.read_bytes() for path in agent.state_directory.rglob("*")
-                   if path.is_file())
+        return any(expected in path.read_bytes() for path in agent.spool.glob(".haul-captures/*"))
     return False
+
+
+def list_log_names(agent):
+    return [version["name"] for version in agent.list_versions()
+            if not version["name"].endswith(".gap")]
 
 
 def make_hiding_wrapper(directory):
@@ -114,14 +115,14 @@ def test_deleted_log_survives_a_clean_stop(testbed):
     agent.start()
     agent.run_control("resume")
     agent.wait_until_empty()
-    assert [version["name"] for version in agent.list_versions()] == ["logs/engine.log"]
+    assert list_log_names(agent) == ["logs/engine.log"]
     is_equal = agent.fetch_joined_versions("logs/engine.log") == expected
     assert is_equal  # A difference of megabytes would take long to print.
 
 
 @pytest.mark.parametrize("is_killed", [False, True])
 @pytest.mark.parametrize("has_sent_bytes", [False, True])
-def test_deleted_log_has_a_backup_until_it_is_saved(testbed, is_killed, has_sent_bytes):
+def test_deleted_log_has_a_capture_until_it_is_saved(testbed, is_killed, has_sent_bytes):
     agent = Agent(open_route(testbed), 'spool.rescan_interval = "1s"\n'
                   'rule = [{pattern = "*.log", follow = true}]\n')
     path = agent.spool / "engine.log"
@@ -139,7 +140,7 @@ def test_deleted_log_has_a_backup_until_it_is_saved(testbed, is_killed, has_sent
         for text in ("unsent\n" * 400_000, "last\n"):
             print(text, end="", file=writer, flush=True)
             expected += text
-            wait_until(partial(has_backup, agent, len(expected)), "the backup")
+            wait_until(partial(has_capture, agent, len(expected)), "the capture")
     if is_killed:
         agent.process.popen.kill()
         agent.process.wait()
@@ -147,7 +148,7 @@ def test_deleted_log_has_a_backup_until_it_is_saved(testbed, is_killed, has_sent
     agent.run_control("resume")
     agent.wait_for_log('saved "')
     agent.wait_until_empty()
-    assert [version["name"] for version in agent.list_versions()] == ["engine.log"]
+    assert list_log_names(agent) == ["engine.log"]
     is_equal = agent.fetch_joined_versions("engine.log") == expected
     assert is_equal
 
@@ -165,7 +166,7 @@ def test_log_that_is_moved_out_of_the_spool_survives_a_restart(testbed, signal_n
         writer.write(" unsent")
     moved_path = path.rename(old_directory / "engine.log.1")
     if signal_number == signal.SIGKILL:
-        wait_until(partial(has_backup, agent, len("sent unsent")), "the backup")
+        wait_until(partial(has_capture, agent, len("sent unsent")), "the capture")
     agent.process.popen.send_signal(signal_number)
     agent.process.wait()
     agent.start()
@@ -185,7 +186,7 @@ def test_open_moved_log_is_followed_across_a_restart(testbed, signal_number, is_
         wait_until(lambda: agent.fetch_text("engine.log", "--partial"), "the first bytes")
         moved_path = path.rename(old_directory / "engine.log.1")
         if signal_number == signal.SIGKILL:
-            wait_until(partial(has_state_bytes, agent, b"engine.log.1"), "the stored path")
+            wait_until(partial(has_header_bytes, agent, b"engine.log.1"), "the stored path")
         agent.process.popen.send_signal(signal_number)
         agent.process.wait()
         moved_path.rename(old_directory / "engine.log.2")
@@ -203,8 +204,7 @@ def test_open_moved_log_is_followed_across_a_restart(testbed, signal_number, is_
 
 
 @pytest.mark.privileged
-@pytest.mark.parametrize("is_hidden", [False, pytest.param(True, marks=pytest.mark.xfail(
-    strict=True, reason="journal/bugs/restart_loses_moved_log.md"))])
+@pytest.mark.parametrize("is_hidden", [False, True])
 def test_open_log_that_is_moved_out_of_a_bind_mount_survives_a_restart(testbed, is_hidden):
     agent = Agent(open_route(testbed), 'rule = [{pattern = "*.log", follow = true}]\n')
     # The search stays within this file system.
@@ -224,7 +224,9 @@ def test_open_log_that_is_moved_out_of_a_bind_mount_survives_a_restart(testbed, 
         writer.write(b" last")
     wrapper = make_hiding_wrapper(old_directory) if is_hidden else []
     assert agent.start("--once", wrapper=wrapper).wait() == 0
-    assert agent.fetch_text("engine.log") == "first last"
+    # The agent cannot read what was written beyond its reach while it was stopped, and says so.
+    assert (agent.fetch_text("engine.log"), agent.list_gap_records("engine.log")) == (
+        ("first", [{"size": 5, "cause": "agent_stop"}]) if is_hidden else ("first last", []))
 
 
 @pytest.mark.parametrize("is_ignored", [False, True])
@@ -248,7 +250,7 @@ def test_service_manager_keeps_an_open_moved_log_across_a_clean_stop(testbed):
     with path.open("wb", buffering=0) as writer:
         writer.write(b"first")
         manager.start_agent(agent)
-        wait_until(manager.has_record_number, "the stored record number")
+        wait_until(manager.has_log, "the stored descriptor")
         path.rename(old_directory / "engine.log.1")
         assert agent.process.stop() == 0
         assert manager.count_descriptors() == 2
@@ -265,7 +267,7 @@ def test_service_manager_keeps_an_empty_deleted_log(testbed):
     manager = ServiceManager(testbed)
     with (agent.spool / "engine.log").open("wb", buffering=0) as writer:
         manager.start_agent(agent)
-        wait_until(manager.has_record_number, "the stored record number")
+        wait_until(manager.has_log, "the stored descriptor")
         os.unlink(writer.name)
         assert agent.process.stop() == 0
         manager.start_agent(agent)
@@ -275,23 +277,24 @@ def test_service_manager_keeps_an_empty_deleted_log(testbed):
 
 
 @pytest.mark.privileged
-def test_restart_resumes_deleted_logs_without_copying_them(testbed):
+def test_backup_of_a_deleted_log_is_removed_once_its_descriptor_returns(testbed):
     agent = Agent(open_route(testbed), 'rule = [{pattern = "*.log", follow = true}]\n')
     mount_ext4(testbed, agent.spool)
     manager = ServiceManager(testbed)
     with (agent.spool / "engine.log").open("wb", buffering=0) as writer:
-        writer.write(bytes(16_000_000))
+        writer.write(b"x" * 16_000_000)
         manager.start_agent(agent)
-        wait_until(manager.has_record_number, "the stored record number")
+        wait_until(manager.has_log, "the stored descriptor")
         os.unlink(writer.name)
         for _ in range(2):
             assert agent.process.stop() == 0
+            assert len(list(agent.state_directory.rglob("*.deleted"))) == 1
             manager.start_agent(agent)
             agent.wait_for_log("scanned the spool")
-            assert "kept the deleted log" not in agent.process.read_stderr()
-        assert len(list(agent.state_directory.rglob("*.deleted"))) == 1
+            assert not list(agent.state_directory.rglob("*.deleted"))
     agent.wait_for_log('saved "engine.log"')
-    wait_until(lambda: not list(agent.state_directory.rglob("*.deleted")), "the backup's removal")
+    assert [(version["name"], version["committed_offset"])
+            for version in agent.list_versions()] == [("engine.log", 16_000_000)]
 
 
 @pytest.mark.privileged
@@ -304,7 +307,7 @@ def test_service_manager_keeps_a_log_whose_blocks_a_reader_holds(testbed, signal
     manager.start_agent(agent)
     agent.run_control("pause")
     with agent.add_file("engine.log", 16_000_000, age_s=0).open("rb") as reader:
-        wait_until(manager.has_record_number, "the stored record number")
+        wait_until(manager.has_log, "the stored descriptor")
         agent.run_control("pause")  # Syncs the record.
         os.unlink(reader.name)
         agent.process.popen.send_signal(signal_number)
@@ -315,7 +318,7 @@ def test_service_manager_keeps_a_log_whose_blocks_a_reader_holds(testbed, signal
     assert agent.fetch_stored_hashes() == agent.hashes
 
 
-def test_backup_of_a_deleted_log_has_every_committed_byte(testbed):
+def test_capture_of_a_deleted_log_has_every_committed_byte(testbed):
     agent = Agent(open_route(testbed), 'rule = [{pattern = "*.log", follow = true}]\n')
     path = agent.spool / "engine.log"
     with path.open("wb", buffering=0) as writer:
@@ -323,20 +326,20 @@ def test_backup_of_a_deleted_log_has_every_committed_byte(testbed):
         agent.start()
         agent.wait_for_commit()
         path.unlink()
-        wait_until(partial(has_backup, agent, writer.tell()), "the backup")
+        wait_until(partial(has_capture, agent, writer.tell()), "the capture")
         for _ in range(4):
             writer.write(b"line")
             wait_until(lambda: len(agent.fetch_text("engine.log", "--partial")) == writer.tell(),
                        "the commit")
-            assert has_backup(agent, writer.tell())
+            assert has_capture(agent, writer.tell())
         agent.process.popen.kill()
         agent.process.wait()
     assert agent.start("--once").wait() == 0
-    assert [(version["name"], version["complete"]) for version in agent.list_versions()] == [
-        ("engine.log", True)]
+    assert sorted((version["name"], version["complete"]) for version in agent.list_versions()) == [
+        ("engine.log", True), ("engine.log.gap", True)]
 
 
-@pytest.mark.parametrize("event", ["deletion", "backup", "rotation"])
+@pytest.mark.parametrize("event", ["deletion", "capture", "rotation"])
 def test_service_manager_keeps_the_log_of_a_killed_agent(testbed, event):
     agent = Agent(open_route(testbed), 'rule = [{pattern = "*.log", follow = true}]\n')
     manager = ServiceManager(testbed)
@@ -350,9 +353,9 @@ def test_service_manager_keeps_the_log_of_a_killed_agent(testbed, event):
         wait_until(lambda: manager.count_descriptors() == 4, "the stored descriptors")
         agent.run_control("pause")
         writer.write(b" unsent")
-        if event == "backup":
+        if event == "capture":
             path.unlink()
-            wait_until(partial(has_backup, agent, len("sent unsent")), "the backup")
+            wait_until(partial(has_capture, agent, len("sent unsent")), "the capture")
         agent.process.popen.kill()
         agent.process.wait()
         writer.write(b" last")
@@ -385,8 +388,8 @@ def test_deleted_log_survives_a_clean_stop_without_space_for_a_copy(testbed):
     agent.start()
     agent.run_control("resume")
     agent.wait_until_empty()
-    assert agent.list_complete_hashes() == [expected_hash]
-    assert [version["name"] for version in agent.list_versions()] == ["engine.log"]
+    assert expected_hash in agent.list_complete_hashes()
+    assert list_log_names(agent) == ["engine.log"]
 
 
 @pytest.mark.privileged
@@ -406,7 +409,7 @@ def test_open_deleted_log_survives_a_clean_stop_without_space_for_a_copy(testbed
         start_agent()
         wait_until(lambda: agent.fetch_text("engine.log", "--partial"), "the first bytes")
         if source == "descriptor":
-            wait_until(manager.has_record_number, "the stored record number")
+            wait_until(manager.has_log, "the stored descriptor")
         agent.run_control("pause")
         writer.write(os.urandom(16_000_000))
         expected_hash = hashlib.sha256(path.read_bytes()).hexdigest()
@@ -420,15 +423,13 @@ def test_open_deleted_log_survives_a_clean_stop_without_space_for_a_copy(testbed
     if source != "descriptor":
         start_agent()
     agent.run_control("resume")
-    wait_until(lambda: agent.list_complete_hashes() == [expected_hash], "the complete log")
+    wait_until(lambda: expected_hash in agent.list_complete_hashes(), "the complete log")
     if source != "state_dir_at_second_start":
-        assert [version["name"] for version in agent.list_versions()] == ["engine.log"]
+        assert list_log_names(agent) == ["engine.log"]
     assert not list(agent.state_directory.rglob("*.deleted"))
 
 
-@pytest.mark.xfail(strict=True, raises=AssertionError,
-                   reason="journal/bugs/restart_completes_open_deleted_log.md")
-def test_deleted_log_that_is_closed_while_the_agent_is_stopped_keeps_its_last_lines(testbed):
+def test_deleted_log_that_is_closed_while_the_agent_is_stopped_has_a_gap_record(testbed):
     agent = Agent(open_route(testbed), 'rule = [{pattern = "*.log", follow = true}]\n')
     agent.start()
     with (agent.spool / "engine.log").open("wb", buffering=0) as writer:
@@ -437,8 +438,9 @@ def test_deleted_log_that_is_closed_while_the_agent_is_stopped_keeps_its_last_li
         os.unlink(writer.name)
         agent.process.stop()
         writer.write(b" last")
-    agent.start("--once").wait()
-    assert agent.fetch_text("engine.log") == "first last"
+    assert agent.start("--once").wait() == 0
+    assert agent.fetch_text("engine.log") == "first"
+    assert agent.list_gap_records("engine.log") == [{"size": 5, "cause": "agent_stop"}]
 
 
 @pytest.mark.parametrize("signal_number", [signal.SIGTERM, signal.SIGKILL])
@@ -453,7 +455,7 @@ def test_open_deleted_log_is_followed_across_restarts(testbed, signal_number, ha
         start_agent()
         wait_until(lambda: agent.fetch_text("engine.log", "--partial"), "the first bytes")
         if has_manager:
-            wait_until(manager.has_record_number, "the stored record number")
+            wait_until(manager.has_log, "the stored descriptor")
         path.unlink()
         for content in (b" second", b" last"):
             agent.process.popen.send_signal(signal_number)
@@ -461,7 +463,7 @@ def test_open_deleted_log_is_followed_across_restarts(testbed, signal_number, ha
             start_agent()
             agent.wait_for_log("scanned the spool")
             writer.write(content)
-            wait_until(partial(has_backup, agent, writer.tell()), "the backup")
+            wait_until(partial(has_capture, agent, writer.tell()), "the capture")
     wait_until(agent.list_complete_hashes, "the complete version")
     assert agent.fetch_joined_versions("engine.log") == "first second last"
     wait_until(lambda: not any(agent.spool.iterdir()) and manager.count_descriptors() == 0,
@@ -469,7 +471,7 @@ def test_open_deleted_log_is_followed_across_restarts(testbed, signal_number, ha
     assert [version["name"] for version in agent.list_versions()] == ["engine.log"]
 
 
-def test_backups_keep_the_name_and_order_of_logs_whose_directory_is_deleted(testbed):
+def test_captures_keep_the_name_and_order_of_logs_whose_directory_is_deleted(testbed):
     agent = Agent(open_route(testbed), 'spool.ignore = ["*.log.*"]\n'
                   'rule = [{pattern = "*.log", follow = true}]\n')
     path = agent.spool / "trip/engine.log"
@@ -479,10 +481,8 @@ def test_backups_keep_the_name_and_order_of_logs_whose_directory_is_deleted(test
     contents = ["header" * 400 + str(generation) for generation in range(4)]
     for content in contents:
         path.write_text(content)
-        wait_until(lambda: has_open_file(agent, path), "the agent's descriptor")
+        agent.wait_for_capture(content.encode())
         path.unlink()
-    wait_until(lambda: len(list(path.parent.glob(".haul-removing-engine.log.[1-9]*"))) == 4,
-               "the backups")
     path.parent.rename(testbed.make_path("removed"))
     assert agent.process.stop() == 0
     agent.start()
@@ -492,8 +492,7 @@ def test_backups_keep_the_name_and_order_of_logs_whose_directory_is_deleted(test
 
 
 @pytest.mark.parametrize("name", ["engine.log", "e" * 240 + ".log"], ids=["short", "long"])
-@pytest.mark.parametrize("backup_kind", ["complete", "outdated", "incomplete"])
-def test_restored_backup_has_the_rule_of_its_log(testbed, name, backup_kind):
+def test_capture_has_the_name_and_the_rule_of_its_log(testbed, name):
     agent = Agent(open_route(testbed), 'rule = [{pattern = "*.log", follow = true},\n'
                   '        {pattern = "*", on_request = true}]\n')
     path = agent.spool / name
@@ -503,18 +502,10 @@ def test_restored_backup_has_the_rule_of_its_log(testbed, name, backup_kind):
     with path.open("a"):
         path.unlink()
         assert agent.process.stop() == 0
-    [backup] = agent.spool.glob(".haul-removing-*")
-    expected = "first" if backup_kind == "outdated" else "first second"
-    os.truncate(backup, len(expected))
-    if backup_kind == "incomplete":
-        suffix = "".join(backup.suffixes[-2:])
-        stem = f".haul-removing-incomplete-{name}"[:255 - len(suffix)]
-        backup = backup.rename(agent.spool / (stem + suffix))
     agent.start()
     agent.wait_until_empty()
-    if backup_kind != "complete":
-        name = backup.name.removeprefix(".haul-removing-")
-    assert agent.fetch_text(name) == expected
+    assert agent.fetch_text(name) == "first second"
+    assert agent.list_gap_records(name) == [{"size": 12, "cause": "agent_stop"}]
 
 
 def test_file_with_the_prefix_of_a_backup_keeps_its_name(testbed):
@@ -535,8 +526,7 @@ def test_restored_backup_without_a_record_has_the_rule_of_its_log(testbed, prefi
     wait_until(lambda: agent.fetch_text(name) == "content", "the upload")
 
 
-@pytest.mark.parametrize("is_outdated", [False, True])
-def test_restored_backup_has_the_rule_of_the_last_path_of_its_log(testbed, is_outdated):
+def test_capture_has_the_rule_of_the_last_path_of_its_log(testbed):
     rules = ('rule = [{pattern = "incidents/*", priority = 9},\n'
              '        {pattern = "*.log", follow = true, expendable = true}]\n')
     agent = Agent(open_route(testbed), rules)
@@ -555,11 +545,9 @@ def test_restored_backup_has_the_rule_of_the_last_path_of_its_log(testbed, is_ou
     wait_until(has_priority, "the rule of the new path")
     path.unlink()
     assert agent.process.stop() == 0
-    if is_outdated:
-        os.truncate(next(agent.spool.glob(".haul-removing-*")), len("first"))
     agent.config_path.write_text('spool.min_free_space = "1000TB"\n' + rules)
     agent.start()
-    wait_until(has_priority, "the rule of the restored backup")
+    wait_until(has_priority, "the rule of the capture")
     agent.run_control("resume")
     agent.wait_for_log('saved "engine.log')
 

@@ -1,190 +1,234 @@
-"""Followed logs that are truncated, and the backups of their unsent bytes."""
+"""Followed logs that are truncated or updated in place, and their captures."""
 
 import hashlib
+import json
 import os
+import signal
+import sqlite3
 import subprocess
-import time
-from contextlib import suppress
-from functools import partial
-from pathlib import Path
 
 import pytest
 
-from harness import open_route, wait_until
+from harness import compute_sha256, open_route, wait_until
 from harness.agents import Agent
 from harness.mounts import mount_file_system
 
+FOLLOW_RULE = 'rule = [{pattern = "engine.log", follow = true}]\n'
 
-def has_unsent_backup(agent, expected):
-    with suppress(FileNotFoundError):
-        return expected in map(Path.read_bytes, agent.state_directory.glob("unsent_bytes/*"))
-    return False
+
+def wait_for_hashes(agent, contents):
+    expected = {hashlib.sha256(content).hexdigest() for content in contents}
+    wait_until(lambda: set(agent.list_complete_hashes()) >= expected, "the saved logs")
+
+
+def count_stored_bytes(agent):
+    return sum(version["committed_offset"] for version in agent.list_versions()
+               if not version["name"].endswith(".gap"))
 
 
 @pytest.mark.parametrize("rotation", ["truncation", "truncation_after_kill", "copy_in_spool",
-                                      "deletion_after_kill"])
-def test_unsent_bytes_survive_a_truncation(testbed, rotation):
-    agent = Agent(open_route(testbed), 'spool.ignore = ["*.log.0*"]\n'
-                  'rule = [{pattern = "engine.log", follow = true},\n'
+                                      "deletion_after_kill", "deletion_before_kill"])
+def test_unsent_bytes_survive_a_rotation(testbed, rotation):
+    agent = Agent(open_route(testbed), 'rule = [{pattern = "engine.log", follow = true},\n'
                   '        {pattern = "*", on_request = true}]\n')
-
-    def read_backups():
-        with suppress(FileNotFoundError):
-            return [path.read_bytes() for path in agent.state_directory.glob("unsent_bytes/*")]
-
     path = agent.spool / "engine.log"
     with path.open("ab", buffering=0) as writer:
         writer.write(b"sent")
         agent.start()
-        wait_until(lambda: agent.fetch_text("engine.log", "--partial"), "the first bytes")
         agent.wait_for_commit()
         agent.run_control("pause")
         writer.write(b" unsent")
-        wait_until(lambda: read_backups() == [b" unsent"], "the backup")
-        content = path.read_text()
-        if rotation.endswith("after_kill"):
-            agent.process.popen.kill()
-            agent.process.wait()
-        if rotation == "copy_in_spool":
-            (agent.spool / "engine.log.1").write_text(content)
-        writer.truncate(0)
-        if rotation == "deletion_after_kill":
-            writer.close()
+        agent.wait_for_capture(b"sent unsent")
+        if rotation == "deletion_before_kill":
             path.unlink()
-            path.touch()
-        if rotation.endswith("after_kill"):
-            agent.start()
-        agent.run_control("resume")
-        agent.wait_for_log('saved "')
-        wait_until(lambda: read_backups() == [] and agent.list_files() == {"engine.log"},
-                   "the removal of the backup")
-        [name] = [version["name"] for version in agent.list_versions() if version["complete"]]
-    if rotation == "copy_in_spool":
-        assert agent.fetch_text("engine.log") == content
-    else:
-        assert Path(name).match("incomplete-engine.log.0-4-*.truncated")
-        assert "sent" + agent.fetch_text(name) == content
+        if rotation.endswith("kill"):
+            agent.process.kill()
+        if rotation == "copy_in_spool":
+            (agent.spool / "engine.log.1").write_text("sent unsent")
+        writer.truncate(0)
+    if rotation.startswith("deletion"):
+        path.unlink(missing_ok=True)
+        path.touch()
+    if rotation.endswith("kill"):
+        agent.start()
+    agent.run_control("resume")
+    agent.wait_for_log('saved "engine.log" ')
+    wait_until(lambda: agent.read_captures() == [b""] and agent.list_files() == {"engine.log"},
+               "the removal of the capture")
+    assert sorted(version["name"] for version in agent.list_versions()) == [
+        "engine.log", "engine.log.gap"]
+    assert agent.fetch_text("engine.log") == "sent unsent"
+    assert agent.list_gap_records("engine.log") == [
+        {"size": 11, "cause": "agent_stop" if rotation.endswith("kill") else "truncation"}]
 
 
 def test_unsent_bytes_survive_a_kill_just_after_a_truncation(testbed):
-    agent = Agent(open_route(testbed), 'rule = [{pattern = "engine.log", follow = true}]\n')
+    agent = Agent(open_route(testbed), FOLLOW_RULE)
     agent.start()
     agent.run_control("pause")
     contents = [os.urandom(1000) for _ in range(3)]
     with (agent.spool / "engine.log").open("ab", buffering=0) as writer:
-        for index, content in enumerate(contents):
+        for content in contents:
             writer.write(content)
-            wait_until(partial(has_unsent_backup, agent, content), "the backup")
+            agent.wait_for_capture(content)
+            agent.run_control()  # The header follows the bytes at once.
             writer.truncate(0)
-            # Each kill has another phase against the agent's timers.
-            time.sleep(0.55 + 0.15 * index)
-            agent.run_control("pause")  # Syncs the state.
-            agent.process.popen.kill()
-            agent.process.wait()
+            agent.process.kill()
             agent.start()
             agent.wait_for_log("scanned the spool")
         agent.run_control("resume")
-        expected = {hashlib.sha256(content).hexdigest() for content in contents}
-        wait_until(lambda: set(agent.list_complete_hashes()) >= expected, "the saved backups")
+        wait_for_hashes(agent, contents)
 
 
-@pytest.mark.privileged
-def test_backup_that_fits_nowhere_twice_waits_until_uploads_keep_up(testbed):
-    agent = Agent(open_route(testbed), 'rule = [{pattern = "engine.log", follow = true}]\n')
-    for directory, size_mib in ((agent.spool, 190), (agent.state_directory, 250)):
-        mount_file_system(testbed, directory, "-t", "tmpfs", "-o", f"size={size_mib}m", "tmpfs")
-    agent.start()
+def test_bytes_that_a_suspended_agent_cannot_read_have_a_gap_record(testbed):
+    agent = Agent(open_route(testbed), FOLLOW_RULE)
     with (agent.spool / "engine.log").open("ab", buffering=0) as writer:
-        content = truncate_log_without_space(agent, writer, 100 << 20)
-        agent.run_control("resume")
-        agent.wait_for_log('saved "incomplete-engine.log.0-0-')
-    assert agent.list_complete_hashes() == [hashlib.sha256(content).hexdigest()]
-    assert not list(agent.state_directory.rglob("*.truncated"))
+        writer.write(b"first")
+        agent.start()
+        agent.wait_for_commit()
+        agent.process.popen.send_signal(signal.SIGSTOP)
+        os.waitid(os.P_PID, agent.process.popen.pid, os.WSTOPPED | os.WNOWAIT)
+        writer.write(b" lost")
+        writer.truncate(0)
+        writer.write(b"first and longer")
+        agent.process.popen.send_signal(signal.SIGCONT)
+        agent.wait_for_log('saved "engine.log" ')
+        assert agent.fetch_text("engine.log") == "first"
+        assert agent.list_gap_records("engine.log") == [{"size": 5, "cause": "truncation"}]
 
+        def get_gap_count():
+            result = agent.route.server.run_admin("fleet status", "--json")
+            return result.stdout and json.loads(result.stdout.splitlines()[0])["gap_count"]
 
-def truncate_log_without_space(agent, writer, log_size):
-    """Returns the content, once its backup waits in state_dir. Uploads stay paused."""
-    agent.run_control("pause")
-    content = os.urandom(log_size)
-    writer.write(content)
-    wait_until(lambda: [path.stat().st_size for path in
-                        agent.state_directory.glob("unsent_bytes/*")] == [log_size], "the backup")
-    writer.truncate(0)
-    agent.wait_for_log("wait in state_dir")
-    return content
+        wait_until(lambda: get_gap_count() == 1, "the gap in the fleet's status")
+        assert "gap records of logs: 1" in agent.route.server.run_admin("fleet status").stdout
 
 
 @pytest.mark.privileged
-def test_open_recording_does_not_delay_a_waiting_backup(testbed):
-    workload = {"name": "delay", "timeout_s": 600,
-                "paths": [{"name": "wwan0", "rtt_ms": 700, "rate_mbit": 50}]}
-    agent = Agent(open_route(testbed, workload=workload), 'spool.min_free_space = "15MiB"\n'
-                  'rule = [{pattern = "engine.log", follow = true},\n'
-                  '        {pattern = "*.mp4", expendable = true}]\n')
-    mount_file_system(testbed, agent.spool, "-t", "tmpfs", "-o", "size=30m", "tmpfs")
+def test_capture_gives_its_space_back_and_returns(testbed):
+    agent = Agent(open_route(testbed), 'spool.min_free_space = "8MiB"\n' + FOLLOW_RULE.replace(
+        "}]", '}, {pattern = "*.tmp", expendable = true}]'))
+    mount_file_system(testbed, agent.spool, "-t", "tmpfs", "-o", "size=40m", "tmpfs")
     agent.start()
+    agent.run_control("pause")
+    content = os.urandom(8 << 20)
     with ((agent.spool / "engine.log").open("ab", buffering=0) as writer,
           (agent.spool / "camera.mp4").open("wb", buffering=0) as recording):
-        recording.write(os.urandom(2 << 20))
-        truncate_log_without_space(agent, writer, 8 << 20)
-        writer.write(b"line\n")
+        writer.write(content)
+        agent.wait_for_capture(content)
+        recording.write(os.urandom(15 << 20))
+        agent.wait_for_capture(b"")
+        subprocess.run(["mount", "-o", "remount,size=80m", agent.spool], check=True)
+        agent.wait_for_capture(content)
+        writer.truncate(0)
         agent.run_control("resume")
-
-        def append_and_check_backup():
-            writer.write(b"line\n")
-            return not list(agent.state_directory.rglob("*.truncated"))
-
-        wait_until(append_and_check_backup, "the restored backup")
+        wait_for_hashes(agent, [content])
 
 
-@pytest.mark.privileged
-def test_status_counts_a_backup_until_the_spool_has_space_for_it(testbed):
-    agent = Agent(open_route(testbed), 'spool.min_free_space = "20MiB"\n'
-                  'rule = [{pattern = "engine.log", follow = true},\n'
-                  '        {pattern = "*.mp4", expendable = true}]\n')
-    mount_file_system(testbed, agent.spool, "-t", "tmpfs", "-o", "size=30m", "tmpfs")
-    agent.start()
+def test_copy_continues_a_log_without_a_capture(testbed):
+    agent = Agent(open_route(testbed), FOLLOW_RULE.replace("}", ", capture = false}"))
     with (agent.spool / "engine.log").open("ab", buffering=0) as writer:
-        content = truncate_log_without_space(agent, writer, 12 << 20)
-        agent.run_control("resume")
-        wait_until(lambda: agent.run_control()["waiting_backup_count"] == 1, "the count")
-        assert "wait for space in the spool: 1 file" in testbed.run_haul(
-            "agent", "status", "--state-dir", agent.state_directory).stdout
-        subprocess.run(["mount", "-o", "remount,size=60m", agent.spool], check=True)
-        agent.wait_for_log('saved "incomplete-engine.log.0-0-')
-        assert agent.run_control()["waiting_backup_count"] == 0
-    assert agent.list_complete_hashes() == [hashlib.sha256(content).hexdigest()]
-
-
-@pytest.mark.xfail(strict=True, raises=AssertionError, reason="known issue")
-def test_large_log_that_regrows_within_one_poll_is_followed(testbed):
-    agent = Agent(open_route(testbed), 'rule = [{pattern = "engine.log", follow = true}]\n')
-    with (agent.spool / "engine.log").open("ab", buffering=0) as writer:
-        writer.write(b"a" * 100_000)
+        writer.write(b"sent")
         agent.start()
-        wait_until(lambda: len(agent.fetch_text("engine.log", "--partial")) == 100_000, "the log")
-        # No poll can observe a smaller size, as if the writer had been faster.
-        with (agent.spool / "engine.log").open("r+b", buffering=0) as rewriter:
-            rewriter.write(b"b" * 100_001)
-        for _ in range(10):
-            time.sleep(0.5)
+        agent.wait_for_commit()
+        assert agent.read_captures() == [b""]
+        agent.run_control("pause")
+        writer.write(b" unsent")
+        (agent.spool / "engine.log.1").write_text("sent unsent")
+        writer.truncate(0)
+        agent.run_control("resume")
+        wait_for_hashes(agent, [b"sent unsent"])
+        assert count_stored_bytes(agent) == len("sent unsent")
+
+
+@pytest.mark.parametrize("size", [2400, 100_000])
+def test_log_that_regrows_at_once_with_the_same_bytes_is_a_new_version(testbed, size):
+    agent = Agent(open_route(testbed), FOLLOW_RULE)
+    agent.start()
+    contents = [b"a" * (size + index) for index in range(3)]
+    with (agent.spool / "engine.log").open("ab", buffering=0) as writer:
+        for content in contents:
+            writer.write(content)
+            agent.wait_for_capture(content)
+            writer.truncate(0)
+        wait_for_hashes(agent, contents)
+
+
+def test_lines_of_a_preallocated_log_are_committed_and_survive_a_truncation(testbed):
+    agent = Agent(open_route(testbed), FOLLOW_RULE)
+    agent.start()
+    with (agent.spool / "engine.log").open("wb", buffering=0) as writer:
+        os.posix_fallocate(writer.fileno(), 0, 1 << 20)
+        for _ in range(3):
             writer.write(b"line\n")
-        assert len(agent.list_versions()) == 2
+            wait_until(lambda: count_stored_bytes(agent) == writer.tell(), "the commit")
+        writer.truncate(0)
+        wait_for_hashes(agent, [b"line\n" * 3])
 
 
-@pytest.mark.xfail(strict=True, raises=AssertionError, reason="known issue")
-def test_rotation_of_a_log_that_is_updated_in_place_publishes_no_backup(testbed):
-    agent = Agent(open_route(testbed), 'rule = [{pattern = "engine.log", follow = true}]\n')
+def test_log_with_an_updated_header_and_its_copy_are_saved_once(testbed):
+    agent = Agent(open_route(testbed), FOLLOW_RULE)
     path = agent.spool / "engine.log"
+    with path.open("wb", buffering=0) as writer:
+        writer.write(os.urandom(5000))
+        agent.start()
+        agent.wait_for_commit()
+        for _ in range(20):
+            os.pwrite(writer.fileno(), b"%016d" % writer.tell(), 0)
+            agent.wait_for_capture(path.read_bytes())
+            writer.write(os.urandom(100_000))
+        content = path.read_bytes()
+        (agent.spool / "engine.log.1").write_bytes(content)
+        writer.truncate(0)
+        wait_for_hashes(agent, [content])
+        wait_until(lambda: agent.list_files() == {"engine.log"}, "the removal of the copy")
+        assert count_stored_bytes(agent) == 5000 + len(content)
+
+
+def test_database_that_is_cleared_repeatedly_is_saved_once(testbed):
+    agent = Agent(open_route(testbed), FOLLOW_RULE)
+    path = agent.spool / "engine.log"
+    database = sqlite3.connect(path)
+    database.executescript("pragma journal_mode=memory; pragma secure_delete=1;"
+                           "create table events (value)")
+    first_size = path.stat().st_size
+    agent.start()
+    agent.wait_for_commit()
+    for _ in range(6):
+        for statement, rows in (("insert into events values (?)", [(os.urandom(200),)] * 10_000),
+                                ("delete from events", [()])):
+            database.executemany(statement, rows)
+            database.commit()
+            wait_until(lambda: agent.read_captures()[0][:4096] == path.read_bytes()[:4096],
+                       "the updated capture")
+    database.close()
+    expected = (compute_sha256(path), path.stat().st_size)
+    path.rename(agent.spool / "engine.log.1")
+    agent.wait_until_empty()
+    assert agent.list_complete_hashes() == [expected[0]]
+    # Its first transaction can append before it updates the header.
+    assert len(agent.list_versions()) == 2
+    assert first_size + expected[1] <= count_stored_bytes(agent) <= 2 * expected[1]
+
+
+def test_copies_continue_logs_without_o_append_after_a_restart(testbed):
+    agent = Agent(open_route(testbed), 'rule = [{pattern = "*.log", follow = true}]\n')
+    contents = [os.urandom(500_000) for _ in range(12)]
+    writers = [testbed.enter_context((agent.spool / f"unit{index:02}.log").open("wb", buffering=0))
+               for index in range(len(contents))]
     agent.start()
     agent.run_control("pause")
-    with path.open("wb", buffering=0) as writer:
-        writer.write(b"a" * 100_000)
-        wait_until(lambda: [backup.stat().st_size for backup in
-                            agent.state_directory.glob("unsent_bytes/*")] == [100_000],
-                   "the backup")
-        os.pwrite(writer.fileno(), b"b" * 100, 50_000)
-        path.rename(agent.spool / "engine.log.1")
-        wait_until(lambda: not list(agent.state_directory.glob("unsent_bytes/*")),
-                   "the removal of the backup")
-        assert agent.list_files() == {"engine.log.1"}
+    for writer, content in zip(writers, contents):
+        writer.write(content)
+        agent.wait_for_capture(content)
+    assert agent.process.stop() == 0
+    agent.start()
+    agent.wait_for_log("scanned the spool")
+    for writer, content in zip(writers, contents):
+        with open(writer.name + ".1", "wb") as copy:
+            copy.write(content)
+        writer.truncate(0)
+    agent.run_control("resume")
+    wait_for_hashes(agent, contents)
+    wait_until(lambda: len(agent.list_files()) == len(contents), "the removal of the copies")
+    assert count_stored_bytes(agent) == sum(map(len, contents))

@@ -17,9 +17,7 @@ DIRECTORY = REPOSITORY_ROOT / "tests/known_issues"
 SCRIPT_NAMES = sorted(f"{path.parent.name}/{path.stem}" for path in DIRECTORY.glob("*/*.py")
                       if not path.name.startswith("harness"))
 # These depend on a race, the kernel or the machine's speed, so they may pass.
-INTERMITTENT_NAMES = ("agent/reload_fails_request_for_intact_log",
-                      "agent/restart_publishes_backup_despite_copy",
-                      "clients/linux_receiver_reads_wrong_bytes_after_merge",
+INTERMITTENT_NAMES = ("clients/linux_receiver_reads_wrong_bytes_after_merge",
                       "core/damaged_uncommitted_tail_blocks_partial_get",
                       "overload/slow_trucks_collapse_throughput")
 

@@ -60,7 +60,8 @@ def test_paused_server_does_not_execute_a_removal_that_its_client_gave_up(testbe
 def test_follow_fails_once_any_newer_version_is_complete(testbed, has_upload_id):
     server = MonitoredServer(testbed)
     agent = Agent(Route(testbed, server, ["--network", "udp", "--server", server.address]),
-                  'rule = [{pattern = "*.log", follow = true}]\n')
+                  # Without a capture, a truncation leaves the version partial.
+                  'rule = [{pattern = "*.log", follow = true, capture = false}]\n')
     server.save_file("engine.log", size=0)  # An older complete version ends no wait.
     agent.start()
     path = agent.spool / "engine.log"

@@ -1,4 +1,4 @@
-# A clean stop loses a deleted log that is larger than the free space (open)
+# A clean stop loses a deleted log that is larger than the free space
 
 **Found by.** Independent test of the agent.
 
@@ -27,7 +27,7 @@ It must not take the space of another log's full backup, nor be uploaded if a de
 
 **Cost.** Such a stop takes up to half of the available memory.
 
-**Why the rest stays open.** The bytes need a place that outlives the process. There is none if all of these hold:
+**Why the rest stayed open in 0.2.** The bytes need a place that outlives the process. There is none if all of these hold:
 
 - Neither the spool nor `state_dir` has space, as when they share a disk.
 - The log's own blocks cannot be reused, since a program keeps it open or it exceeds half of the available memory.
@@ -36,7 +36,6 @@ It must not take the space of another log's full backup, nor be uploaded if a de
 
 A full stop also loses what it cannot copy within 20 s.
 
-**Test.** `test_deleted_log_survives_a_clean_stop_without_space_for_a_copy`,
-`test_open_deleted_log_survives_a_clean_stop_without_space_for_a_copy` and `test_service_manager_keeps_a_log_whose_blocks_a_reader_holds`,
-whose descriptor store is a mock. The rest:
-`tests/known_issues/agent/clean_stop_loses_log_without_space.py`.
+**Closed by [captures](../log-capture.md).** A deleted log has a capture wherever space permits. What remains is limit C, and it now has a gap record.
+
+**Test:** `tests/test_agent_deleted_logs.py`.

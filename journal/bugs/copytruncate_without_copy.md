@@ -1,4 +1,4 @@
-# copytruncate without a copy loses unsent bytes (open)
+# copytruncate without a copy loses unsent bytes
 
 **Found by:** the developers (RT1)
 
@@ -21,7 +21,7 @@ file of the spool. The backup outlives the process, since logrotate often runs a
 - A fanotify permission event could delay the rotation. It needs `CAP_SYS_ADMIN`, and a paused agent would then block the logger.
 - Searching for the copy would upload files from outside the spool.
 
-**Why the rest stays open:** No fix is possible for bytes that the agent had no chance to read: Linux gives a reader no way to delay a
+**Why the rest stayed open in 0.2:** No fix is possible for bytes that the agent had no chance to read: Linux gives a reader no way to delay a
 truncation by a writer that has the file open, since a read lease needs a file without writers. An independent review found that argument
 sound. Bytes also lack a backup in the first 4 s of an outage, without free space, and beyond the write budget; those limits protect plain use.
 An undetected truncation cannot complete wrongly, because a Seal needs a whole pass over a stable file; until then a partial
@@ -29,5 +29,6 @@ read may join two contents.
 
 **Cost:** During outages, unsent log bytes are written once more, without syncs: at most 128 MiB for each start, and 16 KiB/s.
 
-**Test:** `test_unsent_bytes_survive_a_truncation` and `UnsentBackupsTest`. The open case is
-`tests/known_issues/agent/copytruncate_without_copy.py`.
+**Closed by [captures](../log-capture.md).** The capture has every byte that the agent could read. What remains are limits A to C, with a gap record.
+
+**Test:** `tests/test_agent_truncated_logs.py` and `src/truck/agent/io/copytruncate_test.cc`.

@@ -1,4 +1,4 @@
-# A log that regrows at once and is then idle loses a generation (open)
+# A log that regrows at once and is then idle loses a generation
 
 **Found by:** independent test of the agent
 
@@ -10,7 +10,9 @@ log again shows neither a smaller size nor a hole, so its backup is replaced aft
 
 **Tried:** Ending the wait without a further append (ddf9affa) [sent files that are updated in place again and again](updated_log_is_uploaded_repeatedly.md).
 
-**Why it stays open:** By its size and bytes, this log equals a file that its writer rewrites and extends. Publishing each replaced backup
+**Why it stayed open in 0.2:** By its size and bytes, this log equals a file that its writer rewrites and extends. Publishing each replaced backup
 would upload such a file every few seconds for as long as it grows.
 
-**Test:** `tests/known_issues/agent/idle_regrown_log_is_lost.py`, an expected failure.
+**Closed by [captures](../log-capture.md).** The kernel's truncation token ends the generation, whatever its size and bytes.
+
+**Test:** `tests/test_agent_truncated_logs.py` and `src/truck/agent/io/copytruncate_test.cc`.

@@ -1,4 +1,4 @@
-# A killed agent loses the unsent bytes of a deleted log (open)
+# A killed agent loses the unsent bytes of a deleted log
 
 **Found by.** Code review (RT2).
 
@@ -30,7 +30,7 @@ is resumed, and only if it has a writer or no backup.
 **Not tried.** A deletion removes the log's [backup of unsent bytes](copytruncate_without_copy.md) about a second before the full copy
 exists. Keeping it would narrow the loss during an outage, but on a shared disk it can take the space that the full copy needs.
 
-**Why the rest stays open.** Linux cannot give a deleted file a name again. A power loss, or a kill without systemd, between the
+**Why the rest stayed open in 0.2.** Linux cannot give a deleted file a name again. A power loss, or a kill without systemd, between the
 deletion and the end of the first copy still loses the unsent bytes. So does one on a disk without space for the copy. Only a link or
 a copy that precedes the deletion could prevent that, and both are rejected above.
 
@@ -38,6 +38,6 @@ a copy that precedes the deletion could prevent that, and both are rejected abov
 completion and the backup's removal saves it twice. systemd holds two descriptors for each followed log, and a start after
 a kill waits up to 20 s for the backups.
 
-**Test.** `test_deleted_log_has_a_backup_until_it_is_saved`, `LogBackupsTest`,
-`test_service_manager_keeps_the_log_of_a_killed_agent`, and `packaging/check_package.sh` with the real systemd. The rest:
-`tests/known_issues/agent/killed_agent_loses_deleted_log.py`.
+**Closed by [captures](../log-capture.md).** The capture exists before the deletion. What remains are limits A to C, with a gap record.
+
+**Test:** `tests/test_agent_deleted_logs.py`.

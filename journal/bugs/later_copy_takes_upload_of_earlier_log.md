@@ -1,4 +1,4 @@
-# The copy of a later log took the upload of an earlier one (open)
+# The copy of a later log took the upload of an earlier one
 
 **Found by.** Independent test of the clients, as a lead; reproduced with random runs of logrotate.
 
@@ -16,10 +16,10 @@ log, whose upload stayed partial.
 
 **Cost.** Such a copy may be read once more.
 
-**Why the rest stays open.** If the agent has read only the common header of a log, it cannot tell that log from the next one, so it has no
+**Why the rest stayed open in 0.2.** If the agent has read only the common header of a log, it cannot tell that log from the next one, so it has no
 record. It is saved whole under its rotated name, like any log that the agent never saw under its name. Giving it the name would need a position
 before a version that the servers may already have.
 
-**Test.** `FollowTest.OlderOfTwoCopiesWithOneHeaderContinuesTheUpload`, `CopyWithTheSentBytesContinuesTheUploadBeforeAnOlderOne` and
-`OldestCopyKeepsTheNameIfNoneHasTheSentBytes`. The rest is the expected failure in
-`TwoQuickTruncationsWithOneHeaderKeepTheBytesButNotBothNames`.
+**Closed by [captures](../log-capture.md).** Each generation has its own capture, and a copy is compared with all of it.
+
+**Test:** `tests/test_agent_truncated_logs.py` and `src/truck/agent/io/copytruncate_test.cc`.

@@ -1,4 +1,4 @@
-# A request counted the next generation of a regrown log (open with equal first bytes)
+# A request counted the next generation of a regrown log
 
 **Found by:** independent test of the agent
 
@@ -12,10 +12,10 @@ old size. `request --wait` exited 0 with 112 of 600 kB on the server. 0.2.0 has 
 **Cost:** A header that is updated that far during a stop [or a reload](reload_fails_request_for_intact_log.md) fails such a request, although
 the log is intact. So does [a compressed copy](request_fails_despite_compressed_copy.md).
 
-**Why the rest stays open:** The record has only the first KiB and a hash of the sent bytes. With those 512 bytes unchanged, a regrown log
+**Why the rest stayed open in 0.2:** The record has only the first KiB and a hash of the sent bytes. With those 512 bytes unchanged, a regrown log
 looks like one that was updated in place, and counting both would fail the requests for intact recordings. A request that had not yet stored
 the log's size may have arrived after the truncation. Telling these apart needs a sample of the log's middle in the state.
 
-**Test:** `RequestedLogTest.LogThatRegrowsWhileTheAgentIsStoppedCountsAsUnsaved`, which fails without the fix, and
-`LogWhoseHeaderChangesWhileTheAgentIsStoppedCountsAsSaved`. `tests/known_issues/agent/request_reports_lost_log_with_banner_as_saved.py` is an
-expected failure.
+**Closed by [captures](../log-capture.md).** A request names a generation and a size. A log continues its generation only if it starts with all of it.
+
+**Test:** `src/truck/agent/io/remote_control_test.cc`.

@@ -1,4 +1,4 @@
-# A restart completes a deleted log that is still being written (open)
+# A restart completes a deleted log that is still being written
 
 **Found by.** Code review.
 
@@ -14,7 +14,7 @@ resumes the upload from it, if the record is incomplete and has the same name an
 **Fix without systemd.** A start that finds the hidden backup of an incomplete record looks for the log's inode and birth time in
 `/proc/PID/fd`, and resumes the upload from a descriptor that it opens there.
 
-**Why the rest stays open.** If no descriptor of the agent survives and the writer closes the log before the next start, the kernel
+**Why the rest stayed open in 0.2.** If no descriptor of the agent survives and the writer closes the log before the next start, the kernel
 frees the later lines. `/proc` also needs the writer's user or `CAP_SYS_PTRACE`, which would let the agent read every process. Leaving such an upload
 partial would affect every deleted log after a shutdown, where the backup is all that exists. A log without a stored record is not resumed either.
 
@@ -23,5 +23,6 @@ no line, and also affects logs whose writer added nothing.
 
 **Cost.** systemd before 254 logs a warning about the unknown key. From 254 on, such a log keeps its blocks while the service is stopped.
 
-**Test.** `test_open_deleted_log_is_followed_across_restarts`, with and without a mock of the descriptor store. The rest is the expected
-failure `test_deleted_log_that_is_closed_while_the_agent_is_stopped_keeps_its_last_lines`.
+**Closed by [captures](../log-capture.md).** This is limit B, and the version now has a gap record.
+
+**Test:** `tests/test_agent_deleted_logs.py`.

@@ -1,4 +1,4 @@
-# A log that was moved out of the spool stayed partial after a restart (open)
+# A log that was moved out of the spool stayed partial after a restart
 
 **Found by.** Code review of the backups of deleted logs.
 
@@ -25,11 +25,10 @@ rotated name, no scan would find it, and it is neither in quarantine nor in `sav
 **Cost.** A closed moved log takes twice its space until it is saved. If it returns to the spool while the agent is stopped, it is
 saved twice. The agent reads directories outside its spool at a start, and a moved log that has vanished delays one start by 3 s.
 
-**Why the rest stays open.** After a reboot, only an inode number and a birth time identify the log. Without birth times that number
+**Why the rest stayed open in 0.2.** After a reboot, only an inode number and a birth time identify the log. Without birth times that number
 may belong to another file, and the agent cannot search a directory that it may not read. In both cases, or beyond the search, a log without a
 backup stays partial, as in 0.2.0, and intact on the truck.
 
-**Test.** `test_log_that_is_moved_out_of_the_spool_survives_a_restart`, `test_open_moved_log_is_followed_across_a_restart`,
-`test_log_that_is_rotated_out_of_the_spool_of_a_stopped_agent_is_saved`,
-`test_service_manager_keeps_an_open_moved_log_across_a_clean_stop`, `LogBackupsTest.MovedLogHasABackupOnlyWhileItIsOutsideTheSpool` and
-`test_open_log_that_is_moved_out_of_a_bind_mount_survives_a_restart`, whose case with a hidden directory is the expected failure.
+**Closed by [captures](../log-capture.md).** The capture completes the version. Later bytes beyond the agent's reach are limit B, with a gap record.
+
+**Test:** `tests/test_agent_deleted_logs.py`.

@@ -1,4 +1,4 @@
-# After a restart, a backup is published despite a copy in the spool (open)
+# After a restart, a backup is published despite a copy in the spool
 
 **Found by:** independent test of the agent
 
@@ -11,7 +11,9 @@ even before the poll that leaves the record to the copy.
 
 **Tried:** a59a53a1 dropped a backup for a queued copy. That did not prevent this duplicate, and [lost bytes](deleted_copy_loses_waiting_log.md).
 
-**Why it stays open:** The agent does not store whether a log has waited. Without the flag, a log that waited before the restart could keep
+**Why it stayed open in 0.2:** The agent does not store whether a log has waited. Without the flag, a log that waited before the restart could keep
 its record through a truncation, and [lose its backup](waiting_log_discards_backup.md).
 
-**Test:** `tests/known_issues/agent/restart_publishes_backup_despite_copy.py`, an expected failure that depends on a race.
+**Closed by [captures](../log-capture.md).** There are no backups, and a copy that the capture covers is not uploaded.
+
+**Test:** `tests/test_agent_truncated_logs.py` and `src/truck/agent/io/copytruncate_test.cc`.

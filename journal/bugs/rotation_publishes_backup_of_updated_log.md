@@ -1,4 +1,4 @@
-# Rotating a log that is updated in place uploads a needless backup (open)
+# Rotating a log that is updated in place uploads a needless backup
 
 **Found by:** a rerun of an independent test of the agent
 
@@ -8,7 +8,9 @@ as `incomplete-engine.log.0-0-N.truncated`. That happens at most once for each r
 **Cause:** Since [an earlier fix](rename_after_truncation_discards_backup.md) (da6afeb0), a rotated log that differs from the middle of its backup
 counts as truncated.
 
-**Why it stays open:** A log that was truncated, has regrown and is then renamed differs in the same way, and its backup is then the only copy.
+**Why it stayed open in 0.2:** A log that was truncated, has regrown and is then renamed differs in the same way, and its backup is then the only copy.
 Undoing that fix would trade the traffic for a loss.
 
-**Test:** `test_rotation_of_a_log_that_is_updated_in_place_publishes_no_backup`, an expected failure.
+**Closed by [captures](../log-capture.md).** There are no backups. An update patches the capture, which is uploaded once.
+
+**Test:** `tests/test_agent_truncated_logs.py` and `src/truck/agent/io/copytruncate_test.cc`.

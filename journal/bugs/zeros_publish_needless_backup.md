@@ -1,4 +1,4 @@
-# Zeros in a log publish a needless backup (open for logs that are updated in place)
+# Zeros in a log publish a needless backup
 
 **Found by:** independent test of the agent
 
@@ -25,7 +25,8 @@ any other log loses its record at the next poll.
 **Why 2 and 3 stay open:** The copy of a waiting log has no record that ties it to the log, so nothing proves that its bytes will be saved.
 Written zeros cannot be told from a truncation with a later allocation. A duplicate is safer than a loss.
 
-**Test:** `UnsentBackupsTest.LogThatNeverWaitedKeepsItsBackupUntilItLosesItsRecord` fails without the fix. In `tests/known_issues/agent`,
-`header_log_with_copy_is_uploaded_twice.py` and `cleared_database_is_uploaded_repeatedly.py` are expected failures.
-
 **Also shown by** `agent/copy_in_spool_publishes_backup.py`.
+
+**Closed by [captures](../log-capture.md).** There are no backups. An update patches the capture, which is uploaded once.
+
+**Test:** `tests/test_agent_truncated_logs.py` and `src/truck/agent/io/copytruncate_test.cc`.

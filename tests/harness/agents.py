@@ -1,5 +1,6 @@
 """A `haul agent` with its spool, state directory and configuration file."""
 
+import contextlib
 import json
 import os
 import shutil
@@ -11,6 +12,9 @@ from harness.files import write_random_file
 from harness.processes import Process
 from harness.testbed import DEFAULT_TRUCK
 from harness.uploads import Route
+
+CAPTURE_DIRECTORY = ".haul-captures"
+CAPTURE_HEADER_SIZE = 48 << 10
 
 
 class Agent:
@@ -46,11 +50,27 @@ class Agent:
         self.process.wait_for_log(text, timeout_s)
 
     def list_files(self) -> set[str]:
+        """Without the captures."""
         return {str(Path(directory, name).relative_to(self.spool))
-                for directory, _, names in os.walk(self.spool) for name in names}
+                for directory, _, names in os.walk(self.spool) for name in names
+                if Path(directory).name != CAPTURE_DIRECTORY}
+
+    def read_captures(self) -> list[bytes]:
+        captures = []
+        for path in self.spool.glob(CAPTURE_DIRECTORY + "/" + "?" * 16):
+            with contextlib.suppress(FileNotFoundError):
+                captures.append(path.read_bytes()[CAPTURE_HEADER_SIZE:])
+        return captures
+
+    def wait_for_capture(self, expected: bytes) -> None:
+        self.process.wait_while_running(lambda: expected in self.read_captures(), "the capture")
+
+    def list_gap_records(self, name: str) -> list[dict[str, Any]]:
+        return list(map(json.loads, self.fetch_joined_versions(name + ".gap").splitlines()))
 
     def wait_until_empty(self, timeout_s: float = 90) -> None:
-        self.process.wait_while_running(lambda: not self.list_files(), "an empty spool", timeout_s)
+        self.process.wait_while_running(
+            lambda: not self.list_files() and not self.read_captures(), "an empty spool", timeout_s)
 
     def run_control(self, command: str = "status") -> dict[str, Any]:
         """Runs status, pause or resume, and returns the status."""

@@ -40,6 +40,8 @@ std::string format_problems(const Json& truck) {
     text += fmt::format("  {} {}: {}\n", escape_unprintable(item.key()),
                         format_field(item.value(), "state"), format_field(item.value(), "error"));
   }
+  if (truck.value("gap_count", std::uint64_t{0}) > 0)
+    text += fmt::format("  gap records of logs: {}\n", format_field(truck, "gap_count"));
   if (const Json& file = truck.at("oldest_file"); !file.is_null()) {
     text += fmt::format("  oldest waiting file, from {}: {}\n",
                         format_field(file, "modification_time"), format_field(file, "name"));

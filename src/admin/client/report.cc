@@ -109,6 +109,9 @@ std::string format_truck_row(const Json& truck, tls::UnixTime now) {
           ? ""
           : fmt::format("; dropped {} unsaved files, {}", format_field(truck, "dropped_file_count"),
                         format_size_field(truck, "dropped_bytes"));
+  const std::uint64_t gap_count = truck.value("gap_count", std::uint64_t{0});
+  const std::string gaps =
+      gap_count == 0 ? "" : fmt::format("; {} gap{} in logs", gap_count, gap_count == 1 ? "" : "s");
   const double used_bytes = truck.at("spool_used_bytes");
   const double capacity_bytes = truck.at("spool_capacity_bytes");
   return fmt::format(
@@ -120,7 +123,7 @@ std::string format_truck_row(const Json& truck, tls::UnixTime now) {
       capacity_bytes == 0 ? "-" : fmt::format("{:.0f}%", 100 * used_bytes / capacity_bytes),
       fmt::format("{}{}{}", fmt::join(links, ", "),
                   truck.at("fallbacks").empty() ? "" : "; " + format_counts(truck, "fallbacks"),
-                  dropped_files));
+                  dropped_files + gaps));
 }
 
 }  // namespace

@@ -157,6 +157,7 @@ void add_truck(JsonWriter& json, const TruckStatus& truck) {
   json.add_number("dropped_file_count", report.dropped_file_count);
   json.add_number("dropped_bytes", report.dropped_bytes);
   json.add_unix_time("last_drop_time", report.last_drop_unix_seconds);
+  json.add_number("gap_count", report.gap_count);
   json.add_flag("ordered", upload::has_granted_session(report.stamp));
   json.add_text_or_null("agent_version", report.agent_version);
   add_dated_text(json, "oldest_file", "name", report.oldest_file_name, "modification_time",

@@ -7,12 +7,18 @@ namespace {
 
 constexpr std::uint64_t kUnsealedSizeBound = kGibibyte;
 
-bool has_started_with(const FileInstance& instance, const upload::Seal& seal) {
-  return std::ranges::any_of(instance.contents, [&](const Buffer& content) {
-    return content.size() >= seal.size &&
-           compute_sha256(Bytes(content).first(seal.size)) == seal.sha256;
-  });
+// For how long a log must keep its bytes, and the agent must run. Both allow for slow jobs.
+constexpr Duration kCaptureDelay = 1500ms;
+constexpr Duration kDurabilityDelay = 3s;
+// Random bytes after a cut may equal the lost ones.
+constexpr std::size_t kMaxCoincidenceSize = 4;
+
+bool is_log(const FileInstance& instance) {
+  return std::ranges::any_of(instance.names,
+                             [](const auto& name) { return name.ends_with(".log"); });
 }
+
+bool is_gap_record(const upload::VersionKey& key) { return key.name.ends_with(".gap"); }
 
 }  // namespace
 
@@ -22,12 +28,15 @@ void AgentChecker::add_attempt(const ingest::OpenRequest& open) {
   world_.get_files().add_stream(open.key);
   auto& instances = (attempts_[{open.ordinal, open.key}] = {uploads.size()}).instances;
   for (const FileInstance& instance : spool_.get_instances()) {
-    if (instance.names.contains(open.key.name) &&
+    // A superseded log that has left the spool takes this suffix.
+    const std::string& name = open.key.name;
+    if (instance.names.contains(name.ends_with(".deleted") ? name.substr(0, name.find(".log") + 4)
+                                                           : name) &&
         instance.modification_times_ns.contains(open.modification_time_ns)) {
       instances.push_back(&instance);
     }
   }
-  if (instances.empty()) {
+  if (instances.empty() && !is_gap_record(open.key)) {
     world_.report_violation(fmt::format("no file had the name and modification_time_ns={} of {}",
                                         open.modification_time_ns, describe_key(open.key)));
   }
@@ -52,6 +61,72 @@ void AgentChecker::handle_open(const ingest::OpenRequest& open) {
   world_.get_history().uploads[attempt.history_index].sha256 = to_hex(*open.expected_sha256);
 }
 
+bool AgentChecker::match_seal(const FileInstance& instance, Attempt& attempt) const {
+  std::set<std::size_t> offsets{0};
+  for (const std::size_t size : is_log(instance) ? instance.cut_sizes : std::set<std::size_t>()) {
+    for (std::size_t count = 0; count <= kMaxCoincidenceSize; ++count) offsets.insert(size + count);
+  }
+  for (const std::size_t offset : offsets) {
+    for (const Bytes content : instance.contents) {
+      if (content.size() < offset + attempt.seal->size) continue;
+      const Bytes bytes = content.subspan(offset, attempt.seal->size);
+      if (compute_sha256(bytes) != attempt.seal->sha256) continue;
+      if (is_log(instance)) attempt.log_bytes.assign(bytes.begin(), bytes.end());
+      attempt.log_offset = offset;
+      return true;
+    }
+  }
+  // Only a closed log is compared whole, so a capture may lack an update. Its gap record says so.
+  return instance.is_updated && has_gap_record_;
+}
+
+bool AgentChecker::has_saved_bytes(const FileInstance& instance, Bytes content) const {
+  std::size_t saved_size = 0;
+  for (std::size_t old_size = 1; std::exchange(old_size, saved_size) != saved_size;) {
+    for (const auto& [key, attempt] : attempts_) {
+      if (!attempt.is_complete || attempt.log_offset > saved_size ||
+          std::ranges::count(attempt.instances, &instance) == 0)
+        continue;
+      const auto end =
+          std::ranges::mismatch(content.subspan(attempt.log_offset), attempt.log_bytes).in1;
+      saved_size = std::max<std::size_t>(saved_size, end - content.begin());
+    }
+  }
+  return std::ranges::all_of(content.subspan(saved_size), [](auto byte) { return byte == 0; });
+}
+
+void AgentChecker::handle_write(const SpoolInode& inode) {
+  const FileInstance& instance = *inode.instance;
+  const auto log = spool_.get_files().find("engine.log");
+  if (log == spool_.get_files().end() || log->second.get() != &inode) return;
+  const auto require_bytes = [this, &instance, content = inode.content, time = world_.get_time()] {
+    if (capture_start_time_ > time - kCaptureDelay) return;
+    std::vector<Buffer>& contents = required_bytes_[instance.number];
+    std::erase_if(contents, [&](const Buffer& other) {
+      return to_string_view(content).starts_with(to_string_view(other));
+    });
+    contents.push_back(content);
+  };
+  // A rename can hide the name of a log that the agent has not yet observed.
+  world_.get_scheduler().call_after(kCaptureDelay, [=, this, &instance, log = log->second] {
+    const auto entry = spool_.get_files().find("engine.log");
+    if (log->instance == &instance && entry != spool_.get_files().end() && entry->second == log)
+      world_.get_scheduler().call_after(kDurabilityDelay - kCaptureDelay, require_bytes);
+  });
+}
+
+void AgentChecker::check_required_bytes() {
+  for (const auto& [number, contents] : std::exchange(required_bytes_, {})) {
+    const FileInstance& instance = spool_.get_instances()[number - 1];
+    if (instance.is_updated || instance.appeared_at <= uncaptured_end_) continue;
+    for (const Buffer& content : contents) {
+      if (has_saved_bytes(instance, content)) continue;
+      world_.report_violation(fmt::format("{} has lost some of the first {} bytes of instance {}",
+                                          truck_, content.size(), number));
+    }
+  }
+}
+
 void AgentChecker::handle_seal(const CommitReport& attempt, const upload::Seal& seal) {
   for (const auto& [other_key, other] : attempts_) {
     if (other_key.second == attempt.key && other.seal.value_or(seal) != seal &&
@@ -62,8 +137,8 @@ void AgentChecker::handle_seal(const CommitReport& attempt, const upload::Seal& 
   Attempt& record = attempts_.at({attempt.ordinal, attempt.key});
   record.seal = seal;
   std::erase_if(record.instances,
-                [&](const FileInstance* instance) { return !has_started_with(*instance, seal); });
-  if (record.instances.empty()) {
+                [&](const FileInstance* instance) { return !match_seal(*instance, record); });
+  if (record.instances.empty() && !is_gap_record(attempt.key)) {
     world_.report_violation(
         fmt::format("{} is sealed with {} bytes that its file never had at once",
                     describe_key(attempt.key), seal.size));
@@ -79,6 +154,7 @@ void AgentChecker::handle_seal(const CommitReport& attempt, const upload::Seal& 
 void AgentChecker::handle_completion(const CommitReport& report) {
   Attempt& attempt = attempts_.at({report.ordinal, report.key});
   attempt.is_complete = attempt.seal == report.seal;
+  has_gap_record_ |= is_gap_record(report.key);
   if (attempt.instances.size() != 1 || attempt.instances.front()->appeared_at <= repetition_end_ ||
       attempt.instances.front()->change_count > 1) {
     return;
@@ -124,6 +200,10 @@ void AgentChecker::handle_event(const upload::UploadEvent& event) {
 }
 
 void AgentChecker::check_deletion(const std::string& path, const SpoolInode& inode) {
+  if (inode.instance == nullptr) {
+    if (spool_.get_files().size() == 1) check_required_bytes();
+    return;
+  }
   const upload::Seal seal{inode.content.size(), compute_sha256(inode.content)};
   bool is_saved = false;
   bool is_latest = true;
@@ -137,7 +217,15 @@ void AgentChecker::check_deletion(const std::string& path, const SpoolInode& ino
     if (!attempt.seal || std::ranges::none_of(attempt.instances, is_same_file)) continue;
     if (attempt.seal == seal || attempt.instances.size() == 1) is_latest = attempt.seal == seal;
     if (attempt.seal == seal && attempt.is_complete) is_saved = true;
+    // The checker does not know the bytes of a capture that lacks an update.
+    if (attempt.is_complete && inode.instance->is_updated && attempt.log_bytes.empty() &&
+        attempt.seal->size > seal.size)
+      is_saved = is_latest = true;
   }
+  // A copy may lack the last bytes of its log, and a power loss divides a log into two versions.
+  if (is_log(*inode.instance) && !inode.content.empty() &&
+      has_saved_bytes(*inode.instance, inode.content))
+    is_saved = is_latest = true;
   if (is_saved && is_latest && inode.writer_count == 0) return;
   world_.report_violation(fmt::format(
       "P8: {} deleted {} with size={}, although is_saved={} is_latest={} writer_count={}", truck_,

@@ -96,6 +96,17 @@ void deny_removals(SimulatedAgent& agent, FaultTimeline& timeline) {
                        [&agent] { agent.get_spool().set_removal_denied(false); });
 }
 
+// Below the margin, the agent gives back the space of its captures.
+void fill_spool(SimulatedAgent& agent, FaultTimeline& timeline) {
+  const auto free_bytes =
+      draw_choice<std::uint64_t>(timeline.get_random(), {0, kMebibyte, 600 * kMebibyte});
+  agent.get_spool().set_free_bytes(free_bytes);
+  const TimePoint end = timeline.begin_fault(
+      fmt::format("the spool of {} has free_bytes={}", agent.get_name(), free_bytes),
+      [&agent] { agent.get_spool().set_free_bytes(SimulatedSpool::kDefaultFreeBytes); });
+  agent.get_checker().allow_uncaptured_logs(end);
+}
+
 void cut_modem(SimulatedAgent& agent, FaultTimeline& timeline) {
   agent.set_link_up(false);
   timeline.begin_fault("the modem of " + agent.get_name() + " is down",
@@ -113,10 +124,10 @@ void wipe_state(SimulatedAgent& agent, FaultTimeline& timeline) {
 std::vector<FaultInjector> list_agent_faults(SimulatedCluster& cluster, FaultTimeline& timeline) {
   std::vector<FaultInjector> faults;
   for (SimulatedAgent& agent : cluster.get_agents()) {
-    for (const auto inject :
-         {interrupt_removal, interrupt_removal, kill_agent, cut_power, cut_power, cut_power,
-          wipe_state, restore_state, degrade_state_disk, cut_modem, reload_config, deny_removals,
-          restore_state_of_kept_files, replace_file_before_power_loss, mount_spool_late}) {
+    for (const auto inject : {interrupt_removal, interrupt_removal, kill_agent, cut_power,
+                              cut_power, cut_power, wipe_state, restore_state, degrade_state_disk,
+                              cut_modem, reload_config, deny_removals, restore_state_of_kept_files,
+                              replace_file_before_power_loss, mount_spool_late, fill_spool}) {
       faults.emplace_back([inject, &agent, &timeline] { inject(agent, timeline); });
     }
   }

@@ -1,6 +1,7 @@
 #include "tools/simulation/simulated_agent.h"
 
 #include "tools/simulation/random_draw.h"
+#include "tools/simulation/simulated_captures.h"
 #include "transport/tls/authority/authority.h"
 
 namespace haul::simulation {
@@ -26,6 +27,12 @@ SimulatedAgent::SimulatedAgent(World& world, TruckConfig config, const AgentShap
             if (!agent_ || random_.draw_bool(shape_.lost_notification_probability)) return;
             schedule_action([this, path] { agent_->handle_change(path, false); });
           },
+      .handle_write =
+          [this](const SpoolInode& inode) {
+            checker_.handle_write(inode);
+            if (!agent_ || random_.draw_bool(shape_.lost_notification_probability)) return;
+            schedule_action([this, number = inode.stat.inode] { agent_->handle_write(number); });
+          },
       .handle_agent_deletion = std::bind_front(&AgentChecker::check_deletion, &checker_)};
 }
 
@@ -33,6 +40,7 @@ void SimulatedAgent::start_process() {
   if (agent_) return;
   config_ = {
       .file_system = spool_,
+      .capture_file_system = make_simulated_captures(*spool_, /*has_token=*/!shape_.is_fat),
       .client = host_.start_process(),
       .identity = {.name = get_name(),
                    .not_before = tls::kSimulatedWallTime.seconds - kCertificateMarginSeconds,
@@ -43,11 +51,13 @@ void SimulatedAgent::start_process() {
   auto agent = agent::Agent::open(
       world_.get_time(),
       {host_.get_driver(), *this, state_disk_, [this] { return spool_->get_system_time(); },
-       [this](TimePoint, const upload::UploadEvent& event) { checker_.handle_event(event); }},
+       [this](TimePoint, const upload::UploadEvent& event) { checker_.handle_event(event); },
+       nullptr, nullptr, fmt::format("boot {}", spool_->get_boot_count())},
       config_);
   if (!agent) return world_.report_violation("an agent cannot start: " + agent.error().message);
   agent_ = std::move(*agent);
   initial_record_count_ = agent_->get_state().records.size();
+  checker_.set_capturing(spool_->is_mounted());
   report_link_devices();
   host_.set_application(*this);
 }
@@ -92,6 +102,7 @@ void SimulatedAgent::report_link_devices() {
 
 void SimulatedAgent::kill_process() {
   has_crashed_ = false;
+  checker_.set_capturing(false);
   agent_.reset();
   config_ = {};
   actions_.clear();

@@ -16,22 +16,26 @@ bool is_prefix(const Buffer& prefix, const Buffer& content) {
 
 }  // namespace
 
+std::size_t SpoolInode::read_bytes(std::uint64_t offset, MutableBytes output) const {
+  if (offset >= content.size()) return 0;
+  const std::size_t size = std::min(output.size(), content.size() - offset);
+  std::ranges::copy(Bytes(content).subspan(offset, size), output.begin());
+  return size;
+}
+
 class SimulatedSpool::Descriptor final : public agent::SpoolFile {
  public:
   Descriptor(SimulatedSpool& spool, InodePtr inode) : spool_(spool), inode_(std::move(inode)) {}
   ~Descriptor() override { release_lease(); }
 
+  [[nodiscard]] const InodePtr& get_inode() const { return inode_; }
   Expected<upload::FileStat> read_stat() override {
     spool_.observer_.handle_access(inode_);
     return inode_->stat;
   }
   Expected<std::size_t> read(std::uint64_t offset, MutableBytes output) override {
     spool_.observer_.handle_access(inode_);
-    const Bytes content = inode_->content;
-    if (offset >= content.size()) return 0;
-    const std::size_t size = std::min(output.size(), content.size() - offset);
-    std::ranges::copy(content.subspan(offset, size), output.begin());
-    return size;
+    return inode_->read_bytes(offset, output);
   }
   [[nodiscard]] agent::FileTraits get_traits() const override {
     return {.has_persistent_inode = !spool_.is_fat_};
@@ -64,6 +68,24 @@ class SimulatedSpool::Descriptor final : public agent::SpoolFile {
   std::optional<std::uint64_t> leased_open_count_;
 };
 
+InodePtr SimulatedSpool::get_inode(agent::SpoolFile& file) {
+  return dynamic_cast<Descriptor&>(file).get_inode();
+}
+
+Expected<InodePtr> SimulatedSpool::open_private_file(const std::string& path, bool creates_file) {
+  if (creates_file && is_mounted_ && !files_.contains(path) &&
+      directories_.contains(agent::get_directory(path))) {
+    HAUL_TRY(require_space(true));
+    change_entry({}, path, std::make_shared<SpoolInode>());
+  }
+  return access_file(path);
+}
+
+Expected<> SimulatedSpool::require_space(bool needs_block) const {
+  if (needs_block && free_bytes_ == 0) return make_error(ErrorCause::kNoSpace, "the spool is full");
+  return require_process();
+}
+
 Duration SimulatedSpool::get_system_time() const {
   return std::chrono::seconds(tls::kSimulatedWallTime.seconds) +
          world_.get_time().time_since_epoch();
@@ -88,7 +110,7 @@ InodePtr SimulatedSpool::create_file(const std::string& path, Buffer content) {
 void SimulatedSpool::log_change(const SpoolInode& inode, const std::string& description) {
   log_ +=
       fmt::format("{:10.6f} s  instance {} {}\n", to_seconds(world_.get_time().time_since_epoch()),
-                  inode.instance->number, description);
+                  inode.instance != nullptr ? inode.instance->number : 0, description);
 }
 
 void SimulatedSpool::start_instance(SpoolInode& inode, const std::string& path) {
@@ -100,6 +122,7 @@ void SimulatedSpool::write_file(SpoolInode& inode, Buffer content) {
   log_change(inode, fmt::format("{} to {} bytes",
                                 is_prefix(inode.content, content) ? "grows" : "is rewritten",
                                 content.size()));
+  if (content.empty()) ++inode.truncation_count;
   inode.content = std::move(content);
   inode.stat.size = inode.content.size();
   inode.stat.modification_time_ns = inode.stat.change_time_ns = get_timestamp();
@@ -110,6 +133,7 @@ void SimulatedSpool::write_file(SpoolInode& inode, Buffer content) {
     instance.contents.pop_back();
   }
   instance.contents.push_back(inode.content);
+  observer_.handle_write(inode);
 }
 
 // FAT has no change time of its own.
@@ -139,10 +163,6 @@ void SimulatedSpool::move_file(const std::string& old_path, const std::string& n
 }
 
 void SimulatedSpool::delete_file(const std::string& path) {
-  // An agent that stops copies a deleted log back into the spool.
-  if (path.find(".log") != std::string::npos) {
-    files_.at(path)->instance->names.insert(path + std::string(agent::kDeletedLogSuffix));
-  }
   change_attributes(*files_.at(path));
   change_entry(path, {}, nullptr);
 }
@@ -171,17 +191,35 @@ void SimulatedSpool::lose_power() {
     inode->writer_count = 0;
     if (is_fat_) inode->stat.inode = ++last_inode_number_;
     if (inode->content == inode->synced_content || random_.draw_bool(0.3)) continue;
+    if (inode->instance == nullptr) {
+      tear_private_file(*inode);
+      continue;
+    }
     Buffer content = inode->synced_content;
     if (is_prefix(content, inode->content)) {
       const std::size_t tail_size = random_.draw_below(inode->content.size() - content.size());
       const Bytes prefix = Bytes(inode->content).first(content.size() + tail_size);
       content.assign(prefix.begin(), prefix.end());
+      inode->instance->cut_sizes.insert(content.size());
       // The new size can reach the disk before the data does.
       if (random_.draw_bool(0.2)) content.resize(inode->content.size());
     }
     write_file(*inode, std::move(content));
   }
   sync_everything();
+}
+
+// Each sector, and the size, is old or new.
+void SimulatedSpool::tear_private_file(SpoolInode& inode) {
+  constexpr std::size_t kSectorSize = 512;
+  if (random_.draw_bool(0.5)) inode.content.resize(inode.synced_content.size());
+  inode.synced_content.resize(inode.content.size());
+  const double probability = random_.draw_fraction();
+  for (std::size_t offset = 0; offset < inode.content.size(); offset += kSectorSize) {
+    if (!random_.draw_bool(probability)) continue;
+    std::copy_n(&inode.synced_content[offset], std::min(kSectorSize, inode.content.size() - offset),
+                &inode.content[offset]);
+  }
 }
 
 void SimulatedSpool::change_entry(const std::string& old_path, const std::string& new_path,
@@ -275,7 +313,7 @@ Expected<bool> SimulatedSpool::rename_file(const std::string& old_path, const st
     observer_.handle_agent_deletion(new_path, *files_.at(new_path));
   }
   if (!is_fat_) (*inode)->stat.change_time_ns = get_timestamp();
-  (*inode)->instance->names.insert(new_path);
+  if ((*inode)->instance != nullptr) (*inode)->instance->names.insert(new_path);
   change_entry(old_path, new_path, *inode);
   return true;
 }
@@ -291,7 +329,7 @@ Expected<> SimulatedSpool::remove_file(const std::string& path) {
 
 Expected<agent::SpoolSpace> SimulatedSpool::read_space() {
   return agent::SpoolSpace{
-      .capacity_bytes = 64 * kGibibyte, .free_bytes = 32 * kGibibyte, .device = kDevice};
+      .capacity_bytes = 64 * kGibibyte, .free_bytes = free_bytes_, .device = kDevice};
 }
 
 }  // namespace haul::simulation

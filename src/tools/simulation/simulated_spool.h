@@ -19,16 +19,22 @@ struct FileInstance {
   std::set<std::int64_t> modification_times_ns;
   std::vector<Buffer> contents;    // Without those that only grew into the next one.
   std::uint64_t change_count = 0;  // By programs other than the agent.
+  // The sizes to which power losses have cut it; see CaptureHeader::start_offset.
+  std::set<std::size_t> cut_sizes;
+  bool is_updated = false;  // By a write below its end, or a truncation that has kept the instance.
 };
 
 struct SpoolInode {
   upload::FileStat stat;
   Buffer content;
   Buffer synced_content;
-  FileInstance* instance = nullptr;
+  FileInstance* instance = nullptr;  // Null for a file of the agent itself.
+  std::uint64_t truncation_count = 0;
   std::size_t writer_count = 0;
   std::size_t lease_count = 0;
   std::uint64_t write_open_count = 0;  // Each one breaks the leases.
+
+  [[nodiscard]] std::size_t read_bytes(std::uint64_t offset, MutableBytes output) const;
 };
 
 using InodePtr = std::shared_ptr<SpoolInode>;
@@ -40,6 +46,7 @@ struct SpoolObserver {
   // rest of the running job has no effect.
   std::function<bool()> poll_crash;
   std::function<void(const std::string& path)> handle_change;
+  std::function<void(const SpoolInode& inode)> handle_write;
   std::function<void(const std::string& path, const SpoolInode& inode)> handle_agent_deletion;
 };
 
@@ -75,6 +82,14 @@ class SimulatedSpool final : public agent::SpoolFileSystem {
   // While it is not mounted, the agent sees an empty mount point that it cannot write.
   void set_mounted(bool is_mounted) { is_mounted_ = is_mounted; }
   [[nodiscard]] bool is_mounted() const { return is_mounted_; }
+  // At 0, no file of the agent can grow.
+  void set_free_bytes(std::uint64_t free_bytes) { free_bytes_ = free_bytes; }
+  static constexpr std::uint64_t kDefaultFreeBytes = 32 * kGibibyte;
+
+  // For the agent's captures. require_space() also fails once its process has died.
+  static InodePtr get_inode(agent::SpoolFile& file);
+  Expected<InodePtr> open_private_file(const std::string& path, bool creates_file);
+  [[nodiscard]] Expected<> require_space(bool needs_block) const;
 
   Expected<std::vector<agent::DirectoryEntry>> list_directory(
       const std::string& directory) override;
@@ -102,6 +117,7 @@ class SimulatedSpool final : public agent::SpoolFileSystem {
   [[nodiscard]] Expected<> require_removal_permission() const;
   Expected<InodePtr> access_file(const std::string& path);
   void log_change(const SpoolInode& inode, const std::string& description);
+  void tear_private_file(SpoolInode& inode);
   void start_instance(SpoolInode& inode, const std::string& path);
   void change_entry(const std::string& old_path, const std::string& new_path,
                     const InodePtr& inode);
@@ -110,6 +126,7 @@ class SimulatedSpool final : public agent::SpoolFileSystem {
   bool is_fat_;
   bool is_removal_denied_ = false;
   bool is_mounted_ = true;
+  std::uint64_t free_bytes_ = kDefaultFreeBytes;
   SeededRandom random_;
   SpoolObserver observer_;
   std::deque<FileInstance> instances_;

@@ -84,8 +84,12 @@ void SpoolWriters::change_log() {
   } else if (kind < 0.83) {
     spool_.move_file(kLogPath, make_rotated_path());
   } else if (kind < 0.92) {
-    spool_.copy_and_truncate(kLogPath, make_rotated_path());
+    const std::string copy_path = make_rotated_path();
+    spool_.copy_and_truncate(kLogPath, copy_path);
+    // As with an `olddir` outside the spool.
+    if (random_.draw_bool(0.4)) spool_.delete_file(copy_path);
   } else if (kind < 0.97) {
+    spool_.get_files().at(kLogPath)->instance->is_updated = true;
     edit_file(kLogPath, 1, [this](Buffer& content) { rewrite_bytes(content); });
   } else {
     spool_.delete_file(kLogPath);

@@ -69,6 +69,13 @@ class VersionScheduleTest : public ClusterFixture {
     get_agent().kill_process();
     return inode;
   }
+  // Returns a function that restores it. A run in between takes the log for an ordinary file.
+  std::function<void()> hide_capture() {
+    SimulatedSpool& spool = get_agent().get_spool();
+    const std::string path = spool.get_files().begin()->first;
+    EXPECT_EQ(spool.rename_file(path, path + ".hidden", false), true);
+    return [&spool, path] { EXPECT_EQ(spool.rename_file(path + ".hidden", path, false), true); };
+  }
   bool wait_for_completion(std::uint64_t size) {
     return cluster_.run_until(30s, [&] {
       return std::ranges::any_of(
@@ -189,10 +196,12 @@ TEST_F(VersionScheduleTest, RestoredRecordOfARotatedLogDoesNotOvertakeALaterLog)
   const InodePtr rotated = rotate_open_log_and_kill();
   const auto old_state = get_agent().get_state_disk().take_snapshot();
   get_agent().get_state_disk().wipe();
+  const auto restore_capture = hide_capture();
   get_agent().get_spool().create_file("engine.log", Buffer(2000, 'b'));
   get_agent().start_process();
   ASSERT_TRUE(wait_for_completion(2000) && cluster_.run_for(1s));
   kill_and_restore_state(*old_state);
+  restore_capture();
   get_agent().get_spool().close_writer(rotated);
   get_agent().start_process();
   ASSERT_TRUE(wait_for_uploads());
@@ -224,9 +233,11 @@ TEST_F(VersionScheduleTest, RotatedLogKeepsItsNameAfterAnUnrecordedEpoch) {
   const InodePtr rotated = rotate_open_log_and_kill();
   const auto old_state = get_agent().get_state_disk().take_snapshot();
   get_agent().get_state_disk().wipe();
+  const auto restore_capture = hide_capture();
   get_agent().start_process();
   cluster_.run_for(10s);
   kill_and_restore_state(*old_state);
+  restore_capture();
   get_agent().get_spool().close_writer(rotated);
   get_agent().start_process();
   ASSERT_TRUE(wait_for_uploads());

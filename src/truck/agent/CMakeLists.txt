@@ -1,4 +1,4 @@
-add_layer(PARTS core state config spool links transfer
+add_layer(PARTS core state config spool capture links transfer
           DEPENDS haul_transport_mptcp haul_transport_tls haul_truck_control haul_truck_source
                   haul_upload_client haul_upload_protocol spdlog::spdlog
           TEST_DEPENDS haul_tools_simulated_disk haul_upload_client_testing)

@@ -22,7 +22,8 @@ constexpr Duration kMaxSaveInterval = 30s;
 
 class SpoolAgent final : public Agent {
  public:
-  SpoolAgent(TimePoint now, AgentEnvironment environment, std::unique_ptr<StateStore> store)
+  SpoolAgent(TimePoint now, AgentEnvironment environment, std::unique_ptr<StateStore> store,
+             std::vector<OpenLog> logs)
       : environment_(std::move(environment)),
         store_(std::move(store)),
         instances_(*store_),
@@ -33,6 +34,7 @@ class SpoolAgent final : public Agent {
         context_{now,      config_,    environment_.driver.get_random(),
                  *store_,  instances_, jobs_,
                  remover_, requests_,  volumes_},
+        captures_(context_, environment_, std::move(logs)),
         budget_(get_truck_state().link_usage, get_truck_state().link_bindings),
         clock_(now, get_truck_state().time_lower_bound, get_truck_state().confirmed_unix_seconds),
         run_time_origin_(now - std::chrono::milliseconds(get_truck_state().run_time_ms)),
@@ -47,6 +49,7 @@ class SpoolAgent final : public Agent {
 
   void process(TimePoint now) override {
     context_.now = now;
+    captures_.process(now);
     if (is_stopping_) return store_->process(now);
     control_.process(now);
     if (now >= next_report_time_) control_.update_documents();
@@ -61,15 +64,14 @@ class SpoolAgent final : public Agent {
   }
 
   [[nodiscard]] TimePoint get_next_deadline() const override {
-    if (is_stopping_) return store_->get_next_deadline();
+    const TimePoint deadline = std::min(captures_.get_next_deadline(), store_->get_next_deadline());
+    if (is_stopping_) return deadline;
     return std::min({next_report_time_, control_.get_next_deadline(), jobs_.get_next_deadline(),
-                     pipeline_->get_next_deadline(), store_->get_next_deadline()});
+                     pipeline_->get_next_deadline(), deadline});
   }
 
   void set_config(TimePoint now, AgentConfig config) override {
     context_.now = std::max(context_.now, now);
-    const std::vector<OpenLog> logs =
-        pipeline_ ? pipeline_->list_open_logs() : std::vector<OpenLog>();
     pipeline_.reset();
     // The control connection uses the old TLS context until it is replaced.
     const AgentConfig old_config = std::exchange(config_, std::move(config));
@@ -94,31 +96,19 @@ class SpoolAgent final : public Agent {
     budget_.set_settings(config_.links);
     update_billing_time();
     control_.restart_channel();
-    pipeline_.emplace(context_, environment_, budget_, [this] { return read_clocks(); });
-    resume_logs(logs);
+    pipeline_.emplace(context_, captures_, environment_, budget_, [this] { return read_clocks(); });
     update_policies();
     next_report_time_ = now;
   }
 
-  [[nodiscard]] std::vector<FileRecord> list_resumable_records() const override {
-    std::vector<FileRecord> records;
-    for (const std::uint64_t number : context_.instances.list_unclaimed_records()) {
-      const FileRecord& record = context_.instances.get_record(number);
-      if (!record.is_complete && !record.is_truncated) records.push_back(record);
-    }
-    return records;
-  }
-
   [[nodiscard]] const AgentState& get_state() const override { return store_->get_state(); }
-
-  void resume_logs(const std::vector<OpenLog>& logs) override { pipeline_->resume_logs(logs); }
 
   [[nodiscard]] Handover make_handover() const override {
     return {list_open_logs(), store_->get_state().documents};
   }
 
   [[nodiscard]] std::vector<OpenLog> list_open_logs() const override {
-    return pipeline_->list_open_logs();
+    return captures_.list_open_logs();
   }
 
   Expected<> apply_stored_settings(TimePoint now, bool is_reload) override {
@@ -157,14 +147,18 @@ class SpoolAgent final : public Agent {
 
   void prepare_stop() override {
     is_stopping_ = true;
-    pipeline_->record_moved_paths(/*checks_all=*/true);
+    captures_.prepare_stop();
   }
+
+  [[nodiscard]] bool has_flushed_captures() const override { return captures_.is_flushed(); }
 
   void handle_change(const std::string& path, bool is_directory) override {
     pipeline_->handle_change(path, is_directory);
   }
 
   void request_scan() override { pipeline_->request_scan(); }
+
+  void handle_write(std::uint64_t inode) override { captures_.handle_write(inode); }
 
   void set_link_devices(std::vector<LinkDevice> devices) override {
     budget_.set_devices(std::move(devices));
@@ -371,6 +365,7 @@ class SpoolAgent final : public Agent {
   Remover remover_;
   control::RequestTable requests_;
   SpoolContext context_;
+  CaptureTable captures_;
   LinkBudget budget_;
   TruckClock clock_;
   LinkLog link_log_;
@@ -393,9 +388,9 @@ Expected<std::unique_ptr<Agent>> Agent::open(TimePoint now, AgentEnvironment env
       std::make_unique<StateStore>(environment.state_disk, environment.driver.get_random());
   HAUL_TRY(store->load_state());
   if (handover.documents) store->set_documents(*handover.documents);
-  auto agent = std::make_unique<SpoolAgent>(now, std::move(environment), std::move(store));
+  auto agent =
+      std::make_unique<SpoolAgent>(now, std::move(environment), std::move(store), handover.logs);
   agent->set_config(now, std::move(config));
-  agent->resume_logs(handover.logs);
   return agent;
 }
 

@@ -19,10 +19,6 @@ class Agent : public Task {
   [[nodiscard]] virtual Handover make_handover() const = 0;
   [[nodiscard]] virtual std::vector<OpenLog> list_open_logs() const = 0;
   [[nodiscard]] virtual const AgentState& get_state() const = 0;
-  // The unclaimed records whose uploads resume_logs() may continue.
-  [[nodiscard]] virtual std::vector<FileRecord> list_resumable_records() const = 0;
-  // Call it before the first process().
-  virtual void resume_logs(const std::vector<OpenLog>& logs) = 0;
 
   // Running uploads resume at their committed offsets.
   virtual void set_config(TimePoint now, AgentConfig config) = 0;
@@ -38,14 +34,17 @@ class Agent : public Task {
   virtual void set_paused(bool is_paused) = 0;
   // Calls `handler` once the pause flag, the link counts and the records are durable.
   virtual void save_state(std::function<void(const Expected<>&)> handler) = 0;
-  // From now on process() only writes the state, with the exact link counts. The caller stops the
-  // uploads.
+  // From now on process() only captures the last bytes of the logs, and writes the state with the
+  // exact link counts. The caller stops the uploads.
   virtual void prepare_stop() = 0;
+  [[nodiscard]] virtual bool has_flushed_captures() const = 0;
 
   // `path` was created, closed after writing, renamed or deleted, or its attributes changed. Calls
   // may be late, spurious or missing; scans find the rest.
   virtual void handle_change(const std::string& path, bool is_directory) = 0;
   virtual void request_scan() = 0;
+  // A program has written or truncated the followed log with that inode number.
+  virtual void handle_write(std::uint64_t inode) = 0;
 
   // Call it after each change of the endpoint's interfaces.
   virtual void set_link_devices(std::vector<LinkDevice> devices) = 0;

@@ -50,19 +50,23 @@ bool is_same_entry(const Backlog::Entry& entry, const FileStat& stat) {
 
 }  // namespace
 
-Pipeline::Pipeline(SpoolContext& context, const AgentEnvironment& environment,
-                   const LinkBudget& budget, std::function<ClockReading()> read_clocks)
+Pipeline::Pipeline(SpoolContext& context, CaptureTable& captures,
+                   const AgentEnvironment& environment, const LinkBudget& budget,
+                   std::function<ClockReading()> read_clocks)
     : context_(context),
+      captures_(captures),
       read_clocks_(std::move(read_clocks)),
       policy_clients_(environment, context.config.client, budget, context.instances,
                       [this](const Error& error) { record_error(error); }),
       scanner_(context, *this),
-      dispatcher_(context, backlog_, policy_clients_, *this,
+      dispatcher_(context, captures, backlog_, policy_clients_, *this,
                   std::bind_front(&Scanner::observe_again, &scanner_)),
       space_reclaimer_(context, backlog_, dispatcher_),
       pruner_(context),
       inventory_(context, backlog_, dispatcher_, read_clocks_),
-      volume_probe_(context, [this] { handle_volume_readings(); }) {}
+      volume_probe_(context, [this] { handle_volume_readings(); }) {
+  captures_.set_observer(this);
+}
 
 void Pipeline::process(TimePoint now) {
   if (now >= next_update_time_) {
@@ -71,20 +75,19 @@ void Pipeline::process(TimePoint now) {
                                                             kTransfersPerMillisecond);
     const TimePoint deadline = dispatcher_.update_transfers();
     next_update_time_ = std::min(next_update_time_, std::max(deadline, earliest_update_time_));
-    if (needs_record_cleanup_ && !dispatcher_.has_unidentified_file()) {
+    if (needs_record_cleanup_ && !captures_.has_candidates()) {
       forget_vanished_files(last_scan_.value());
     }
   }
-  scanner_.process(now);
+  if (captures_.is_loaded()) scanner_.process(now);
 }
 
 TimePoint Pipeline::get_next_deadline() const {
-  return std::min(next_update_time_, scanner_.get_next_deadline());
+  return std::min(next_update_time_, captures_.is_loaded() ? scanner_.get_next_deadline() : kNever);
 }
 
 void Pipeline::maintain_spool() {
   policy_clients_.cancel_unused_reservations();
-  record_moved_paths(/*checks_all=*/false);
   space_reclaimer_.check_space();
   pruner_.prune_directories(get_space());
   // The periodic scan alone would save at most one backlog of the skipped files per interval.
@@ -105,7 +108,7 @@ void Pipeline::handle_volume_readings() {
 // A file may be between its transfer and its next observation.
 void Pipeline::update_inventory() {
   const bool is_settled =
-      scanner_.has_observed_changes() &&
+      scanner_.has_observed_changes() && !captures_.has_candidates() &&
       last_scan_.value().volume_change_count == context_.volumes.get_change_count() &&
       std::ranges::none_of(dispatcher_.list_transfers(), [](const Transfer* transfer) {
         return transfer->get_outcome().has_value();
@@ -135,33 +138,24 @@ std::uint64_t Pipeline::count_unsent_metered_bytes() const {
   return byte_count;
 }
 
-std::vector<OpenLog> Pipeline::list_open_logs() const {
-  std::vector<OpenLog> logs;
-  for (const Transfer* transfer : dispatcher_.list_transfers()) {
-    if (std::optional<OpenLog> log = transfer->make_open_log()) logs.push_back(std::move(*log));
-  }
-  return logs;
+void Pipeline::handle_generation(Generation& generation) {
+  const CaptureHeader& header = generation.get_header();
+  const QueuedFile file{.stat = header.stat,
+                        .rule = &context_.config.spool.rules.default_rule,
+                        .observation_time = context_.now};
+  if (generation.is_opening)
+    context_.remover.request_sync(get_directory(header.path), header.stat.device, context_.now);
+  inventory_.apply_requests(dispatcher_.add_log_transfer(generation, file));
 }
 
-void Pipeline::record_moved_paths(bool checks_all) {
-  for (const OpenLog& log : list_open_logs()) {
-    if (!log.record_number) continue;
-    std::string path = checks_all || !log.is_in_spool ? log.file->read_path() : "";
-    if (log.is_in_spool && path.ends_with('/' + log.path)) path.clear();
-    if (context_.instances.get_record(*log.record_number).moved_path != path)
-      context_.store.edit_record(*log.record_number).moved_path = path;
-  }
+void Pipeline::handle_ordinary_file(const std::string& path, const FileStat& stat) {
+  if (backlog_.find_entry(path) == nullptr && !dispatcher_.route_observation(path, stat))
+    add_file(path, stat, /*is_original=*/true);
 }
 
-void Pipeline::resume_logs(const std::vector<OpenLog>& logs) {
-  for (const OpenLog& log : logs) {
-    if (is_excluded(context_.config.spool.ignore_list, log.path, false)) continue;
-    QueuedFile file = make_queued_file(
-        log.path, log.stat, find_log_rule(context_.config.spool.rules, log.name, log.path));
-    apply_age(log.path, file);
-    context_.remover.request_sync(get_directory(log.path), log.stat.device, context_.now);
-    dispatcher_.resume_log(log, file);
-  }
+void Pipeline::handle_gap(const std::string& name) {
+  spdlog::warn("{:?} may have had bytes that no capture has; its gap record is saved", name);
+  ++context_.store.edit_truck_state().gap_count;
 }
 
 void Pipeline::handle_change(const std::string& path, bool is_directory) {
@@ -213,30 +207,32 @@ QueuedFile Pipeline::make_queued_file(const std::string& path, const FileStat& s
   return file;
 }
 
-void Pipeline::add_file(const std::string& path, const FileStat& stat) {
+void Pipeline::add_file(const std::string& path, const FileStat& stat, bool is_original) {
   const SpoolPolicy& policy = context_.config.spool;
   InstanceTable& instances = context_.instances;
-  const std::optional<std::uint64_t> number = instances.find_record(path, stat);
+  std::optional<std::uint64_t> number = instances.find_record(path, stat);
+  if (!number && (number = instances.find_record_of_backup(path))) {
+    FileRecord& record = context_.store.edit_record(*number);
+    record.stat.inode = stat.inode;
+    record.stat.birth_time_ns = stat.birth_time_ns;
+  }
   if (number) instances.set_path(*number, path);
   const bool is_log = number && instances.get_record(*number).is_followed;
-  const Rule& rule =
-      is_log ? find_log_rule(policy.rules, instances.get_record(*number).get_rule_name(),
-                             instances.get_record(*number).get_rule_path(path))
-             : policy.rules.find_rule(remove_backup_affixes(path));
+  const Rule& rule = is_log ? find_log_rule(policy.rules, instances.get_record(*number).name, path)
+                            : policy.rules.find_rule(remove_backup_affixes(path));
   QueuedFile file = make_queued_file(path, stat, rule);
+  file.is_original = is_original;
+  if (rule.follows && has_backup_suffix(path)) file.settle_time = kDefaultSettleTime;
   // A possible copy is opened at once, since a rotation may compress and delete it.
-  const bool continues_log =
-      number ? is_log && !file.is_held() : !instances.list_copy_sources(path).empty();
-  const bool follows = continues_log || (rule.follows && !file.is_temporary);
+  if (dispatcher_.offer_file(path, file)) return;
   if (get_file_count() >= policy.max_file_count && rule.upload_class.priority == 0 && !number &&
-      !follows && !file.is_requested) {
+      !file.is_requested) {
     has_skipped_file_ = true;
     return;
   }
   apply_age(path, file);
   // It normally ends within the settle time.
   context_.remover.request_sync(get_directory(path), stat.device, context_.now);
-  if (follows && dispatcher_.follow_file(path, file)) return;
   if (context_.instances.should_reserve_epoch() && !file.is_held() &&
       !context_.store.get_state().truck.is_paused &&
       compute_ready_time(file) <= context_.now + kMaxPreparationTime) {
@@ -294,11 +290,8 @@ void Pipeline::handle_scan_end(const ScanResult& result) {
       context_.store.get_state().truck.format1_change_time_ns != format1_change_time_ns_) {
     context_.store.edit_truck_state().format1_change_time_ns = format1_change_time_ns_;
   }
-  for (Transfer* transfer : dispatcher_.list_transfers()) {
-    QueuedFile file = transfer->get_file();
-    apply_age(transfer->get_path(), file);
-    transfer->set_policy_deadline(file.deadline);
-  }
+  for (Transfer* transfer : dispatcher_.list_transfers()) transfer->refresh_deadline();
+  captures_.handle_scan_end();
   dispatcher_.handle_scan_end();
   space_reclaimer_.handle_scan_end();
   pruner_.handle_scan_end(result.start_time);
@@ -314,7 +307,9 @@ void Pipeline::forget_vanished_files(const ScanResult& scan) {
   std::set<std::string> transfer_paths;
   std::set<std::optional<std::uint64_t>> awaited_records;
   for (const Transfer* transfer : dispatcher_.list_transfers()) {
-    transfer_paths.insert(transfer->get_path());
+    const Generation* log = transfer->get_generation();
+    transfer_paths.insert(log != nullptr ? make_capture_path(log->get_header().id)
+                                         : transfer->get_path());
     if (!transfer->has_record()) awaited_records.insert(transfer->find_record());
   }
   const AgentState& state = context_.store.get_state();
@@ -322,20 +317,13 @@ void Pipeline::forget_vanished_files(const ScanResult& scan) {
     if (!state.records.contains(number) || context_.instances.is_claimed(number)) continue;
     const FileRecord& record = state.records.at(number);
     const Backlog::Entry* entry = backlog_.find_entry(record.path);
+    // Only a start loads captures, and its scan does not show those of a later mount.
     const bool is_present =
         entry != nullptr ? context_.instances.find_record(record.path, entry->file.stat) == number
-                         : awaited_records.contains(number) ||
-                               (!record.is_truncated && !scan.has_covered(record.path));
-    const bool may_be_in_quarantine =
-        record.is_complete && !record.is_truncated && !scan.has_covered(record.path);
-    if (is_present || may_be_in_quarantine) continue;
-    // A log that vanished while the agent was stopped has no descriptor and no backup in the spool.
-    const bool is_lost_log = record.is_truncated || (record.is_followed && is_first_cleanup);
-    if (is_lost_log && !record.is_complete && context_.config.handle_lost_log) {
-      context_.config.handle_lost_log(record, context_.remover.defer_retirement(number));
-    } else {
+                         : awaited_records.contains(number) || !scan.has_covered(record.path) ||
+                               (record.path.starts_with(kCaptureDirectory) && !is_first_cleanup);
+    if (!is_present && !(record.is_complete && !scan.has_covered(record.path)))
       context_.remover.retire_record(number);
-    }
   }
   for (auto entry = state.first_observations.begin(); entry != state.first_observations.end();) {
     const std::string path = (entry++)->first;
@@ -365,6 +353,7 @@ std::size_t Pipeline::get_file_count() const {
 }
 
 std::optional<Error> Pipeline::find_scan_error() const {
+  if (captures_.get_load_error()) return captures_.get_load_error();
   if (!last_scan_ || last_scan_->directory_errors.empty())
     return context_.volumes.find_mount_error(/*needs_record=*/true);
   return last_scan_->directory_errors.begin()->second;
@@ -397,6 +386,7 @@ bool Pipeline::lacks_unmetered_link() const {
 }
 
 bool Pipeline::poll_drained(TimePoint now) {
+  if (!captures_.is_settled()) return captures_.get_load_error().has_value();
   if (get_next_deadline() <= std::max(now, earliest_update_time_) || !scanner_.is_idle() ||
       !context_.remover.is_idle())
     return false;

@@ -13,11 +13,15 @@ namespace haul::agent {
 
 // A reload replaces the whole pipeline; its uploads then resume from their records. Performs no I/O
 // and reads no monotonic clock.
-class Pipeline final : public Task, private ScanObserver, private TransferObserver {
+class Pipeline final : public Task,
+                       private ScanObserver,
+                       private TransferObserver,
+                       private CaptureObserver {
  public:
   // The references must outlive the pipeline.
-  Pipeline(SpoolContext& context, const AgentEnvironment& environment, const LinkBudget& budget,
-           std::function<ClockReading()> read_clocks);
+  Pipeline(SpoolContext& context, CaptureTable& captures, const AgentEnvironment& environment,
+           const LinkBudget& budget, std::function<ClockReading()> read_clocks);
+  ~Pipeline() override { captures_.set_observer(nullptr); }
 
   void process(TimePoint now) override;
   [[nodiscard]] TimePoint get_next_deadline() const override;
@@ -38,11 +42,6 @@ class Pipeline final : public Task, private ScanObserver, private TransferObserv
   }
   // Of the open files that may use a metered link.
   [[nodiscard]] std::uint64_t count_unsent_metered_bytes() const;
-  [[nodiscard]] std::vector<OpenLog> list_open_logs() const;
-  // Updates FileRecord::moved_path. With `checks_all`, also for a move that was not yet observed.
-  void record_moved_paths(bool checks_all);
-  // Continues those of the previous pipeline. Call it before process().
-  void resume_logs(const std::vector<OpenLog>& logs);
   // Fails if `document` is not a valid RequestList.
   Expected<> set_requests(const upload::TruckDocument& document);
   // The last error, if there has been one since the previous call.
@@ -68,16 +67,19 @@ class Pipeline final : public Task, private ScanObserver, private TransferObserv
     next_update_time_ = std::min(next_update_time_, earliest_update_time_);
   }
   void handle_saved_file(const Transfer& transfer, const upload::Seal& seal) override;
-  void handle_truncation(std::uint64_t number, const FileStat& stat,
-                         TimePoint intact_time) override {
-    inventory_.handle_truncation(number, stat, intact_time);
-  }
+  void handle_gap(const std::string& name) override;
   void record_error(const Error& error) override;
   void apply_age(const std::string& path, QueuedFile& file) override;
 
+  void handle_generation(Generation& generation) override;
+  void handle_ordinary_file(const std::string& path, const FileStat& stat) override;
+  void request_observation(const std::string& path) override {
+    scanner_.handle_change(path, false);
+  }
+
   [[nodiscard]] QueuedFile make_queued_file(const std::string& path, const FileStat& stat,
                                             const Rule& rule) const;
-  void add_file(const std::string& path, const FileStat& stat);
+  void add_file(const std::string& path, const FileStat& stat, bool is_original = false);
   void refresh_entry(const std::string& path, const Backlog::Entry& entry);
   void handle_volume_readings();
   void update_inventory();
@@ -89,6 +91,7 @@ class Pipeline final : public Task, private ScanObserver, private TransferObserv
   [[nodiscard]] bool is_blocked(UploadClass upload_class) const;
 
   SpoolContext& context_;
+  CaptureTable& captures_;
   std::function<ClockReading()> read_clocks_;
   Backlog backlog_;
   PolicyClientSet policy_clients_;

@@ -30,7 +30,8 @@ upload::TruckReport build_report(const AgentStatus& status, const SpoolContext& 
                              .last_error_unix_seconds = truck.last_error_unix_seconds,
                              .documents = status.documents,
                              .requests = context.requests.list_reports(),
-                             .last_drop_unix_seconds = truck.last_drop_unix_seconds};
+                             .last_drop_unix_seconds = truck.last_drop_unix_seconds,
+                             .gap_count = truck.gap_count};
   if (status.backlog_file_count > 0) {
     report.oldest_file_name = summary.oldest_path.substr(0, upload::kMaxReportTextSize);
     report.oldest_file_unix_seconds = Duration(summary.oldest_modification_time_ns) / 1s;

@@ -4,6 +4,7 @@
 
 #include <algorithm>
 #include <map>
+#include <set>
 
 #include "base/tagged_codec.h"
 #include "upload/protocol/recording.h"
@@ -82,7 +83,6 @@ bool is_match(const RequestRecord& record, const SpoolFileView& file, const Cloc
   if (file.log_number &&
       std::ranges::binary_search(record.logs, *file.log_number, {}, &SelectedLog::number))
     return true;
-  if (std::ranges::count(record.truncated_files, get_identity(file)) > 0) return false;
   return (has_matching_dates(record, file, clocks) || has_open_file(record, file)) &&
          (matches_request(record, file.path) ||
           (file.name != file.path && matches_request(record, file.name)));
@@ -98,27 +98,10 @@ bool waits_for_directory(const RequestRecord& record, std::uint64_t present_file
          record.get_pattern().may_match_below(directory.path);
 }
 
-SelectedLog* find_log(RequestRecord& record, std::uint64_t number, const FileIdentity& file) {
-  const auto log = std::ranges::find(record.logs, number, &SelectedLog::number);
-  return log == record.logs.end() || log->first_file != file ? nullptr : &*log;
-}
-
-void mark_truncated(RequestRecord& record, SelectedLog& log, bool is_after_list) {
-  log.is_truncated = true;
-  // Otherwise the later log may have existed at the arrival.
-  if ((is_after_list || log.is_target_fixed) &&
-      std::ranges::count(record.truncated_files, log.first_file) == 0)
-    record.truncated_files.push_back(log.first_file);
-}
-
 // Returns true if the request need not wait for the log.
 bool update_log(RequestRecord& record, std::uint64_t number, const SpoolFileView& file) {
   auto log = std::ranges::lower_bound(record.logs, number, {}, &SelectedLog::number);
-  if (log == record.logs.end() || log->number != number) {
-    for (SelectedLog& other : record.logs)
-      other.is_truncated |= other.first_file == get_identity(file) && file.size < other.target_size;
-    log = record.logs.insert(log, {number, get_identity(file)});
-  }
+  if (log == record.logs.end() || log->number != number) log = record.logs.insert(log, {number});
   if (!log->is_target_fixed) log->target_size = std::max(log->target_size, file.size);
   if (!file.confirmed_size) return false;
   log->is_target_fixed = true;
@@ -129,7 +112,7 @@ bool update_log(RequestRecord& record, std::uint64_t number, const SpoolFileView
 void count_file(RequestRecord& record, const SpoolFileView& file, UnsavedFiles& files) {
   files.add_file(file, file.log_number && update_log(record, *file.log_number, file));
   if (file.log_number) files.log_numbers.insert(*file.log_number);
-  if (!file.log_number && file.status != FileStatus::kOpen && !has_open_file(record, file)) return;
+  if (file.log_number || (file.status != FileStatus::kOpen && !has_open_file(record, file))) return;
   files.open_files.emplace(file.modification_time_ns, get_identity(file));
   if (files.open_files.size() > kMaxOpenFileCount) files.open_files.erase(files.open_files.begin());
 }
@@ -145,16 +128,10 @@ void update_open_files(RequestRecord& record, const UnsavedFiles& files, bool is
 }
 
 // Precondition: `files` has every matching file of the spool.
-void count_missing_logs(RequestRecord& record, const std::set<std::uint64_t>& truncated_logs,
-                        UnsavedFiles& files) {
+void count_missing_logs(RequestRecord& record, const UnsavedFiles& files) {
   std::erase_if(record.logs, [&](const SelectedLog& log) {
     if (files.log_numbers.contains(log.number)) return false;
-    if (truncated_logs.contains(log.number)) {
-      files.has_waiting_file = true;
-      return false;
-    }
-    if (log.is_truncated)
-      ++(log.has_reached_target ? record.saved_file_count : record.lost_log_count);
+    ++(log.has_reached_target ? record.saved_file_count : record.lost_log_count);
     return true;
   });
 }
@@ -212,36 +189,31 @@ bool RequestTable::record_saved_file(const SpoolFileView& file, const Clocks& cl
   bool is_counted = false;
   for (RequestRecord& record : state_.records) {
     if (record.is_done || !is_match(record, file, clocks)) continue;
-    ++record.saved_file_count;
+    const auto log = std::ranges::find(record.logs, file.log_number, &SelectedLog::number);
+    const bool is_selected = log != record.logs.end();
+    // Without a capture, a truncation can cut a log below the requested bytes.
+    const bool is_cut = is_selected && !log->has_reached_target && file.size < log->target_size;
+    ++(is_cut ? record.lost_log_count : record.saved_file_count);
     record.saved_bytes += file.size;
-    std::erase_if(record.logs,
-                  [&](const SelectedLog& log) { return log.number == file.log_number; });
+    if (is_selected) record.logs.erase(log);
     std::erase(record.open_files, get_identity(file));
     is_counted = true;
   }
   return is_counted;
 }
 
-void RequestTable::record_truncation(std::uint64_t log_number, const FileIdentity& file,
-                                     bool is_after_list) {
+void RequestTable::replace_log_number(std::uint64_t old_number, std::uint64_t new_number) {
   for (RequestRecord& record : state_.records) {
-    if (SelectedLog* log = find_log(record, log_number, file))
-      mark_truncated(record, *log, is_after_list);
-  }
-}
-
-void RequestTable::record_unobserved_rewrite(std::uint64_t log_number, const FileIdentity& file) {
-  for (RequestRecord& record : state_.records) {
-    SelectedLog* log = find_log(record, log_number, file);
-    if (log != nullptr && log->is_target_fixed)
-      mark_truncated(record, *log, /*is_after_list=*/false);
+    const auto log = std::ranges::find(record.logs, old_number, &SelectedLog::number);
+    if (log == record.logs.end()) continue;
+    log->number = new_number;
+    std::ranges::sort(record.logs, {}, &SelectedLog::number);
   }
 }
 
 bool RequestTable::update_progress(const SpoolWalker& walker, bool is_complete,
                                    const Clocks& clocks,
-                                   const std::vector<UnreadDirectory>& unread_directories,
-                                   const std::set<std::uint64_t>& truncated_logs) {
+                                   const std::vector<UnreadDirectory>& unread_directories) {
   if (!has_open_request()) return false;
   std::vector<UnsavedFiles> totals(state_.records.size());
   walker([&](const SpoolFileView& file) {
@@ -261,7 +233,7 @@ bool RequestTable::update_progress(const SpoolWalker& walker, bool is_complete,
           return waits_for_directory(record, files.file_count, directory);
         });
     update_open_files(record, files, is_final);
-    if (is_final) count_missing_logs(record, truncated_logs, files);
+    if (is_final) count_missing_logs(record, files);
     record.matched_file_count =
         std::max(record.matched_file_count,
                  record.saved_file_count + record.lost_log_count + files.file_count);
@@ -269,7 +241,6 @@ bool RequestTable::update_progress(const SpoolWalker& walker, bool is_complete,
     if (!is_final || files.has_waiting_file) continue;
     record.logs.clear();
     record.open_files.clear();
-    record.truncated_files.clear();
     has_ended = record.is_done = true;
     record.saved_file_count += files.caught_up_count;
     if (std::ranges::any_of(unread_directories, [&](const UnreadDirectory& directory) {

@@ -1,9 +1,8 @@
 // The operator's requests for files, and their progress.
 #pragma once
 
-#include <set>
-
 #include "base/path_pattern.h"
+#include "base/tagged_codec.h"
 #include "base/time.h"
 #include "truck/control/spool_file.h"
 #include "upload/protocol/truck_report.h"
@@ -37,13 +36,12 @@ struct FileIdentity {
 // The upload of a followed log that a request has matched.
 struct SelectedLog {
   std::uint64_t number = 0;  // See SpoolFileView::log_number.
-  FileIdentity first_file;
+  ReservedField former_first_file;
   std::uint64_t target_size = 0;
   bool is_target_fixed = false;  // By the first size that was read after the request.
   bool has_reached_target = false;
-  bool is_truncated = false;  // `first_file` has lost the bytes of this log.
 
-  HAUL_FIELDS(number, first_file, target_size, is_target_fixed, has_reached_target, is_truncated)
+  HAUL_FIELDS(number, former_first_file, target_size, is_target_fixed, has_reached_target)
   bool operator==(const SelectedLog&) const = default;
 };
 
@@ -70,10 +68,7 @@ struct RequestRecord {
   // Both stay matched, whatever their dates become.
   std::vector<SelectedLog> logs;  // Ordered by number.
   std::vector<FileIdentity> open_files;
-  // Logs that were truncated before they reached their target, and that no copy continues.
-  std::uint64_t lost_log_count = 0;
-  // These were truncated after the arrival, so only those of their logs match that are in `logs`.
-  std::vector<FileIdentity> truncated_files;
+  std::uint64_t lost_log_count = 0;  // They have ended below their target.
   mutable PatternCache pattern_cache;
 
   // Matches nothing if the request is from release 0.2, and its pattern is now refused.
@@ -82,7 +77,7 @@ struct RequestRecord {
 
   HAUL_FIELDS(request, arrival_system_time_ns, arrival_run_time_ns, is_listed, is_done,
               saved_file_count, saved_bytes, matched_file_count, matched_bytes, arrival_bound_ns,
-              logs, open_files, lost_log_count, truncated_files)
+              logs, open_files, lost_log_count)
   bool operator==(const RequestRecord&) const = default;
 };
 
@@ -106,18 +101,12 @@ class RequestTable {
   [[nodiscard]] bool is_requested(const SpoolFileView& file, const Clocks& clocks) const;
   // Returns true if a request counts the file. An unlisted one does too, since it may return.
   bool record_saved_file(const SpoolFileView& file, const Clocks& clocks);
-  // `file` has lost the bytes of the log `log_number`, and holds a later log. If `is_after_list`,
-  // it still had them after the last set_requests().
-  void record_truncation(std::uint64_t log_number, const FileIdentity& file, bool is_after_list);
-  // As record_truncation(), for a change at an unknown time. It affects only the requests that have
-  // read the log's size, since it may precede any other.
-  void record_unobserved_rewrite(std::uint64_t log_number, const FileIdentity& file);
+  // The log continues under another record.
+  void replace_log_number(std::uint64_t old_number, std::uint64_t new_number);
   // Counts the waiting files. If `is_complete`, `walker` visits every file that existed when the
   // last request arrived, and a request without a waiting file ends. Returns true if one has ended.
-  // It waits for those of `truncated_logs` that it has matched, since a copy may continue them.
   bool update_progress(const SpoolWalker& walker, bool is_complete, const Clocks& clocks,
-                       const std::vector<UnreadDirectory>& unread_directories = {},
-                       const std::set<std::uint64_t>& truncated_logs = {});
+                       const std::vector<UnreadDirectory>& unread_directories = {});
 
   [[nodiscard]] bool has_open_request() const;
   [[nodiscard]] const RequestState& get_state() const { return state_; }

@@ -29,7 +29,7 @@ struct SpoolFileView {
   bool keeps_failing = false;  // For minutes, and not because of an outage.
   bool is_temporary = false;   // Its name suggests that its writer will rename it.
   std::uint64_t inode = 0;
-  // Identifies the upload of a followed log, which a copy continues after a truncation.
+  // Identifies one generation of a followed log.
   std::optional<std::uint64_t> log_number;
   // What a server has committed of the log, as it has confirmed since the last request arrived.
   // Empty if `size` is older than that request, or if the log is about to complete.

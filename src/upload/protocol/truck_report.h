@@ -82,11 +82,13 @@ struct TruckReport {
   std::int64_t last_drop_unix_seconds = 0;
   ReservedField sequence;
   std::optional<ReportStamp> stamp;  // The monotonic time is added to it when the report is sent.
+  // Saved gap records of followed logs, since the state was created.
+  std::uint64_t gap_count = 0;
 
   HAUL_FIELDS(backlog_file_count, backlog_bytes, spool_used_bytes, spool_capacity_bytes, links,
               fallbacks, dropped_file_count, dropped_bytes, agent_version, oldest_file_name,
               oldest_file_unix_seconds, last_error, last_error_unix_seconds, documents, requests,
-              last_drop_unix_seconds, sequence, stamp)
+              last_drop_unix_seconds, sequence, stamp, gap_count)
   bool operator==(const TruckReport&) const = default;
 };
 

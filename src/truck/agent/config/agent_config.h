@@ -4,6 +4,7 @@
 #include "base/disk.h"
 #include "transport/tls/identity.h"
 #include "truck/agent/config/ignore_list.h"
+#include "truck/agent/core/capture_file_system.h"
 #include "truck/agent/core/link_budget.h"
 #include "truck/agent/core/rules.h"
 #include "truck/agent/state/handover.h"
@@ -29,6 +30,7 @@ struct SpoolPolicy {
 // A reload replaces all of it.
 struct AgentConfig {
   std::shared_ptr<SpoolFileSystem> file_system;
+  std::shared_ptr<CaptureFileSystem> capture_file_system;
   SpoolPolicy spool;
   LinkSettingsMap links;
   upload::ClientConfig client;            // With the congestion group that all connections share.
@@ -36,11 +38,11 @@ struct AgentConfig {
   tls::Identity identity;                 // Its validity bounds the plausible wall times.
   // Blocks. Makes a confirmed certificate the truck's own, for other programs and a lost state.
   std::function<Expected<>(const std::string& certificate)> install_certificate;
-  // Blocks. Makes the bytes of a deleted log durable before they are recorded. May be null.
-  std::function<void(OpenLog log)> extend_backup;
-  // Gets the record of an unsaved log that no file continues. The record stays in the state until
-  // the call of `completion`, which must not outlive the agent. May be null.
-  std::function<void(const FileRecord& record, std::function<void()> completion)> handle_lost_log;
+  // Blocks, before the first scan. Opens the logs that have left the spool, and returns their
+  // backups to it. `records` are of the unsaved logs without a capture. May be null.
+  std::function<std::vector<OpenLog>(std::vector<LogLocation> locations,
+                                     const std::vector<FileRecord>& records)>
+      recover_logs;
   // For --once: a failed file is not tried again, and only an on_request rule causes a control
   // connection.
   bool runs_once = false;

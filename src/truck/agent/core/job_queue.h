@@ -14,7 +14,7 @@ namespace haul::agent {
 inline constexpr Duration kStallTimeout = 10s;
 
 // Each purpose has its own limit, so that slow directory syncs delay no read.
-enum class JobPurpose : std::uint8_t { kRead, kRemove, kPrune };
+enum class JobPurpose : std::uint8_t { kRead, kRemove, kPrune, kCompare };
 
 // An unresponsive device blocks a bounded number of threads and no job of another device.
 // Completions run inside process().

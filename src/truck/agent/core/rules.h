@@ -48,6 +48,7 @@ struct Rule {
   bool is_expendable = false;  // The file may be deleted unsaved when the spool is short of space.
   bool is_on_request = false;  // The file stays in the spool until a request matches it.
   std::optional<Duration> segment_duration;  // Of the recording in each file.
+  bool captures = true;  // A followed file is uploaded from a copy, if there is space.
 };
 
 // While `haul log` writes NAME, an empty file with this prefix and that base name lies beside it.

@@ -1,6 +1,4 @@
 // Followed logs that are truncated, and the copies that continue their uploads.
-#include <gtest/gtest-spi.h>
-
 #include <fstream>
 #include <ranges>
 
@@ -11,7 +9,6 @@ namespace {
 
 using testing::ElementsAre;
 using testing::IsEmpty;
-using testing::SizeIs;
 
 TEST_F(FollowTest, OlderOfTwoCopiesWithOneHeaderContinuesTheUpload) {
   const std::string header(2000, 'h');
@@ -45,10 +42,10 @@ TEST_F(FollowTest, CopyWithTheSentBytesContinuesTheUploadBeforeAnOlderOne) {
   start_agent();
   ASSERT_TRUE(run_agent(10min, [&] { return is_empty(spool_.directory); }));
   EXPECT_TRUE(list_complete_versions("engine.log") == std::vector{contents[2]});
-  EXPECT_EQ(get_ingest().contents.size(), contents.size());
+  EXPECT_EQ(count_uploads(), contents.size());
 }
 
-TEST_F(FollowTest, OldestCopyKeepsTheNameIfNoneHasTheSentBytes) {
+TEST_F(FollowTest, CopyThatLacksTheLastBytesIsNotUploaded) {
   const std::string header(2000, 'h');
   append_line(header + "first, uncopied");
   start_agent();
@@ -57,7 +54,10 @@ TEST_F(FollowTest, OldestCopyKeepsTheNameIfNoneHasTheSentBytes) {
   write_copies({header + "first", header + "the second log is longer"});
   start_agent();
   ASSERT_TRUE(run_agent(20s, [&] { return is_empty(spool_.directory); }));
-  EXPECT_TRUE(list_complete_versions("engine.log") == std::vector{header + "first"});
+  EXPECT_TRUE(list_complete_versions("engine.log") == std::vector{header + "first, uncopied"});
+  EXPECT_TRUE(list_complete_versions("engine.log.1") ==
+              std::vector{header + "the second log is longer"});
+  EXPECT_EQ(count_uploads(), 2U);
 }
 
 TEST_F(FollowTest, SlowCopyContinuesTheUpload) {
@@ -76,31 +76,21 @@ TEST_F(FollowTest, SlowCopyContinuesTheUpload) {
   expect_versions({content, "next"});
 }
 
-// The expected failure is journal/bugs/later_copy_takes_upload_of_earlier_log.md.
-TEST_F(FollowTest, TwoQuickTruncationsWithOneHeaderKeepTheBytesButNotBothNames) {
+TEST_F(FollowTest, TwoQuickTruncationsWithOneHeaderKeepBothNames) {
   const std::string header(2000, 'h');
   const std::vector contents{header + "first", header + "second log"};
   append_line(header);
   start_agent();
   run_until_committed(header.size());
-  agent_.reset();
-  append_line("first");
+  spool_.append_to_file("engine.log", "first");
   rotate_by_copy();
-  append_line(contents[1]);
-  start_agent();
-  run_until_committed(contents[1].size());
-  agent_.reset();
+  spool_.append_to_file("engine.log", contents[1]);
+  run_agent(20ms);
   rotate_by_copy();
-  remove(path_);
-  start_agent();
-  ASSERT_TRUE(run_agent(10min, [&] { return is_empty(spool_.directory); }));
-  std::vector<std::string> saved_contents;
-  for (const char* name : {"engine.log", "engine.log.1", "engine.log.2"})
-    std::ranges::copy(list_complete_versions(name), std::back_inserter(saved_contents));
-  EXPECT_TRUE(std::ranges::is_permutation(saved_contents, contents));
-  EXPECT_TRUE(list_complete_versions("engine.log") == std::vector{contents[1]});
-  EXPECT_NONFATAL_FAILURE(EXPECT_TRUE(list_complete_versions("engine.log") == contents),
-                          "contents");
+  run_until_removed("engine.log.1");
+  run_until_removed("engine.log.2");
+  EXPECT_TRUE(list_complete_versions("engine.log") == contents);
+  EXPECT_EQ(count_uploads(), contents.size());
 }
 
 TEST_F(FollowTest, LogThatOutgrowsItsOldSizeAfterATruncationIsStillFollowed) {
@@ -134,7 +124,7 @@ TEST_F(FollowTest, CopyThatLacksSentBytesKeepsTheNameAndTheOrder) {
   resize_file(path_, 0);
   append_line("next");
   run_until_removed("engine.log");
-  EXPECT_THAT(list_complete_versions("engine.log"), ElementsAre("copied", "next"));
+  EXPECT_THAT(list_complete_versions("engine.log"), ElementsAre("copied discarded", "next"));
 }
 
 TEST_F(FollowTest, CopyWithoutATruncationIsAFileOfItsOwn) {
@@ -146,14 +136,20 @@ TEST_F(FollowTest, CopyWithoutATruncationIsAFileOfItsOwn) {
   EXPECT_TRUE(spool_.has_file("engine.log"));
 }
 
-TEST_F(FollowTest, TruncationWithoutACopyBlocksNoLaterVersion) {
+TEST_F(FollowTest, TruncatedLogWithoutACopyIsSavedAfterItsGapRecord) {
   start_agent();
   append_line("discarded");
   resize_file(path_, 0);
   append_line("next");
   rotate_by_rename();
   EXPECT_TRUE(run_agent(5s, [&] { return is_empty(spool_.directory); }));
-  EXPECT_THAT(list_complete_versions("engine.log"), ElementsAre("next"));
+  EXPECT_THAT(list_complete_versions("engine.log"), ElementsAre("discarded", "next"));
+  EXPECT_THAT(list_complete_versions("engine.log.gap"),
+              ElementsAre("{\"size\":9,\"cause\":\"truncation\"}\n"));
+  const auto completion =
+      std::ranges::find(agent_events_, upload::EventKind::kCompleted, &upload::UploadEvent::kind);
+  EXPECT_EQ(completion->description.name, "engine.log.gap");
+  EXPECT_EQ(agent_->get_state().truck.gap_count, 1U);
 }
 
 TEST_F(FollowTest, CopiesOfLogsWithEqualHeadsKeepTheirNames) {
@@ -184,7 +180,7 @@ TEST_F(FollowTest, ContentAfterATruncationHasItsOwnDeadline) {
   rotate_by_copy();
   append_line("next");
   run_agent(10s);
-  EXPECT_THAT(get_ingest().contents, SizeIs(1));
+  EXPECT_EQ(count_uploads(), 1U);
 }
 
 TEST_F(FollowTest, EarlierGenerationWithTheSameHeadContinuesNoLog) {
@@ -212,7 +208,7 @@ TEST_F(FollowTest, TruncatedLogWithANumberedNameIsNoCopy) {
   for (const std::string& name : names) spool_.append_to_file(name, "next " + name);
   for (const std::string& name : names) run_until_removed(name);
   for (const std::string& name : names)
-    EXPECT_THAT(list_complete_versions(name), ElementsAre("header,next " + name));
+    EXPECT_THAT(list_complete_versions(name), ElementsAre("header," + name, "header,next " + name));
 }
 
 TEST_F(FollowTest, CopyTakesNoDeadlineFromTheRuleOfItsPath) {
@@ -237,7 +233,7 @@ TEST_F(FollowTest, NumberedLogThatIsReplacedWhileTheAgentIsStoppedIsNoCopy) {
   spool_.write_file("can-2.log", "header,second");
   start_agent();
   run_until_removed("can-2.log");
-  EXPECT_THAT(list_complete_versions("can-2.log"), ElementsAre("header,second"));
+  EXPECT_THAT(list_complete_versions("can-2.log"), ElementsAre("header,first", "header,second"));
 }
 
 TEST_F(FollowTest, LogThatRegrowsWithinOnePollIsFollowedWithoutACopy) {
@@ -245,12 +241,12 @@ TEST_F(FollowTest, LogThatRegrowsWithinOnePollIsFollowedWithoutACopy) {
   start_agent();
   // Each append adds 4 bytes, so every second generation starts with the size of the last one.
   for (const std::size_t size : {20, 24, 500, 504, 50'000, 50'004}) {
-    const std::size_t version_count = get_ingest().contents.size();
+    const std::size_t version_count = count_uploads();
     spool_.write_file("engine.log", generate_content(size, size));
     run_agent(1s);
     append_line("line");
     run_agent(1s);
-    EXPECT_EQ(get_ingest().contents.size(), version_count + 1) << size;
+    EXPECT_EQ(count_uploads(), version_count + 1) << size;
   }
 }
 
@@ -262,7 +258,7 @@ TEST_F(FollowTest, GrowingLogWithUpdatedHeaderIsNotTakenForATruncatedOne) {
     append_line(generate_content(1000, count));
     spool_.overwrite_start("engine.log", fmt::format("count={}", count));
   }
-  EXPECT_EQ(get_ingest().contents.size(), 1U);
+  EXPECT_EQ(count_uploads(), 1U);
 }
 
 TEST_F(FollowTest, SmallLogWhoseHeaderChangesWithEachWriteWaitsUntilItIsClosed) {
@@ -276,7 +272,7 @@ TEST_F(FollowTest, SmallLogWhoseHeaderChangesWithEachWriteWaitsUntilItIsClosed) 
   }
   append_line("The header is not yet updated.");
   run_agent(1s);
-  EXPECT_EQ(get_ingest().contents.size(), 1U);
+  EXPECT_EQ(count_uploads(), 1U);
 }
 
 TEST_F(FollowTest, LargeLogThatIsUpdatedEverywhereWaitsUntilItIsClosed) {
@@ -289,30 +285,7 @@ TEST_F(FollowTest, LargeLogThatIsUpdatedEverywhereWaitsUntilItIsClosed) {
     append_line("line");
     run_agent(1s);
   }
-  EXPECT_EQ(get_ingest().contents.size(), 1U);
-}
-
-TEST_F(FollowTest, RecordOfALostLogSurvivesRestartsUntilItsHandlerCompletes) {
-  std::vector<std::function<void()>> completions;
-  config_.handle_lost_log = [&](const FileRecord& record, const std::function<void()>& completion) {
-    EXPECT_EQ(to_string_view(record.head), "lost");
-    completions.push_back(completion);
-  };
-  start_agent();
-  append_line("lost");
-  resize_file(path_, 0);
-  append_line("next");
-  rotate_by_rename();
-  run_agent(10s);
-  EXPECT_THAT(completions, SizeIs(1));
-  start_agent();
-  run_agent(5s);
-  agent_->set_config(now_, config_);
-  run_agent(5s);
-  ASSERT_THAT(completions, SizeIs(2));
-  completions.back()();
-  EXPECT_TRUE(run_agent(5s, [&] { return is_empty(spool_.directory); }));
-  EXPECT_THAT(list_complete_versions("engine.log"), ElementsAre("next"));
+  EXPECT_EQ(count_uploads(), 1U);
 }
 
 // The writer lacks O_APPEND, so the log regains its size with a hole before the next poll.
@@ -339,7 +312,8 @@ TEST_P(SparseLogTest, EachGenerationIsCommittedWhileTheLogIsOpen) {
   start_agent();
   for (int index = 0; index < 4; ++index) {
     resize_file(path_, 0);
-    const std::string content = write_generation(text_ + std::string(index * 2000UL, '\0'));
+    // From 4 KiB on, trailing zeros count as preallocated.
+    const std::string content = write_generation(text_ + std::string(index * 1300UL, '\0'));
     run_agent(3s);
     EXPECT_TRUE(is_committed(content)) << index;
   }
@@ -360,21 +334,20 @@ TEST_P(SparseLogTest, EachCopyCompletesItsGeneration) {
   EXPECT_TRUE(list_complete_versions("engine.log") == versions);
 }
 
-TEST_P(SparseLogTest, EachTruncationEndsARecordDuringAnOutage) {
-  network_->add_outage(0, {0s, 1h});
-  write_generation(text_);
+TEST_P(SparseLogTest, EachGenerationWithoutACopySurvivesAnOutage) {
+  network_->add_outage(0, {0s, 50s});
+  std::vector versions{write_generation(text_)};
   start_agent();
   for (int index = 0; index < 4; ++index) {
     run_agent(5s);
-    const std::uint64_t number = agent_->get_state().records.begin()->first;
     if (index == 2) stop_agent();
     resize_file(path_, 0);
-    write_generation(text_);
+    versions.push_back(write_generation(text_));
     if (index == 2) start_agent();
-    run_agent(3s);
-    ASSERT_THAT(agent_->get_state().records, SizeIs(1));
-    EXPECT_GT(agent_->get_state().records.begin()->first, number) << index;
   }
+  writer_.close();
+  ASSERT_TRUE(run_agent(10min, [&] { return is_empty(spool_.directory); }));
+  EXPECT_TRUE(list_complete_versions("engine.log") == versions);
 }
 
 INSTANTIATE_TEST_SUITE_P(All, SparseLogTest, testing::Values(100, 300'000));

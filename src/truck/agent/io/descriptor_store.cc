@@ -1,6 +1,5 @@
 #include "truck/agent/io/descriptor_store.h"
 
-#include <absl/strings/numbers.h>
 #include <absl/strings/str_split.h>
 #include <fcntl.h>
 #include <sys/mman.h>
@@ -15,6 +14,7 @@ namespace {
 
 constexpr int kFirstInheritedDescriptor = 3;
 constexpr std::string_view kNamePrefix = "log-";
+constexpr std::string_view kCaptureMark = "captured";
 constexpr std::size_t kMaxDescriptionSize = 16 * kKibibyte;
 
 std::string read_variable(const char* name) {
@@ -35,10 +35,11 @@ FileDescriptor connect_socket(const std::string& path) {
   return socket;
 }
 
-// Each field ends with NUL, so that one write replaces a longer description.
-std::string format_description(const OpenLog& log, const std::string& backup_suffix) {
-  return fmt::format("{1}{0}{2}{0}{3}{0}{4}{0}{5}{0}", '\0', log.record_number.value_or(0),
-                     log.name, log.path, backup_suffix, log.stat.inode);
+// Each field ends with NUL, so that one write replaces a longer description. Only release 0.2 uses
+// the first.
+std::string format_description(const OpenLog& log) {
+  return fmt::format("0{0}{1}{0}{2}{0}{3}{0}", '\0', log.name, log.path,
+                     log.has_capture ? kCaptureMark : "");
 }
 
 bool write_description(const FileDescriptor& file, const std::string& description) {
@@ -49,12 +50,8 @@ bool read_description(const FileDescriptor& file, InheritedLog& inherited) {
   std::string text(kMaxDescriptionSize, '\0');
   text.resize(std::max<ssize_t>(::pread(file.get(), text.data(), text.size(), 0), 0));
   const std::vector<std::string> fields = absl::StrSplit(text, '\0');
-  std::uint64_t record_number = 0;
-  if (fields.size() <= 5 || !absl::SimpleAtoi(fields[0], &record_number) ||
-      !absl::SimpleAtoi(fields[4], &inherited.inode))
-    return false;
-  inherited.log = {.name = fields[1], .path = fields[2], .record_number = record_number};
-  inherited.backup_suffix = fields[3];
+  if (fields.size() <= 4) return false;
+  inherited.log = {.name = fields[1], .path = fields[2], .has_capture = fields[3] == kCaptureMark};
   return true;
 }
 
@@ -93,12 +90,11 @@ std::vector<InheritedLog> DescriptorStore::take_inherited_logs() {
   return std::exchange(inherited_logs_, {});
 }
 
-void DescriptorStore::store_logs(const std::vector<OpenLog>& logs,
-                                 const std::string& backup_suffix) {
+void DescriptorStore::store_logs(const std::vector<OpenLog>& logs) {
   if (!socket_.is_valid()) return;
   std::map<int, std::string> descriptions;
   for (const OpenLog& log : logs)
-    descriptions[log.file->get_descriptor()] = format_description(log, backup_suffix);
+    descriptions[log.file->get_descriptor()] = format_description(log);
   const std::scoped_lock lock(mutex_);
   std::erase_if(entries_, [&](const auto& item) {
     if (descriptions.contains(item.first) || item.second.is_inherited) return false;
@@ -110,10 +106,9 @@ void DescriptorStore::store_logs(const std::vector<OpenLog>& logs,
     store_descriptor(descriptor, description);
 }
 
-void DescriptorStore::store_log(const OpenLog& log, const std::string& backup_suffix) {
+void DescriptorStore::store_log(const OpenLog& log) {
   const std::scoped_lock lock(mutex_);
-  if (socket_.is_valid())
-    store_descriptor(log.file->get_descriptor(), format_description(log, backup_suffix));
+  if (socket_.is_valid()) store_descriptor(log.file->get_descriptor(), format_description(log));
 }
 
 void DescriptorStore::store_descriptor(int descriptor, const std::string& description) {

@@ -11,9 +11,7 @@ namespace haul::agent {
 
 struct InheritedLog {
   FileDescriptor descriptor;
-  OpenLog log;  // Without `file` and `stat`.
-  std::string backup_suffix;
-  std::uint64_t inode = 0;  // Of the log itself, even if `descriptor` is a copy in memory.
+  OpenLog log;  // Without `file`.
 };
 
 // Each log is stored together with a file in memory that describes it. Has no effect without
@@ -26,9 +24,9 @@ class DescriptorStore {
   // Each stays in the store until remove_descriptor().
   std::vector<InheritedLog> take_inherited_logs();
   // Replaces the logs of the previous call, and repeats what has failed.
-  void store_logs(const std::vector<OpenLog>& logs, const std::string& backup_suffix);
+  void store_logs(const std::vector<OpenLog>& logs);
   // Adds one log, or updates its description.
-  void store_log(const OpenLog& log, const std::string& backup_suffix);
+  void store_log(const OpenLog& log);
   // Call it before closing `descriptor`, since a duplicate keeps the blocks of a deleted file.
   void remove_descriptor(int descriptor);
   // Leaves `descriptor` in the store for the next process, even after remove_descriptor().

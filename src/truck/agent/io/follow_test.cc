@@ -104,7 +104,7 @@ TEST_F(FollowTest, LogThatIsRewrittenAndDeletedBeforeItsFirstSyncKeepsItsPositio
   remove(path_);
   append_line("second");
   state_disk_.get_conditions().is_blocked = false;
-  expect_versions({"first", "second"});
+  expect_versions({"draft", "first", "second"});
 }
 
 struct RotationCase {
@@ -208,7 +208,7 @@ TEST_F(FollowTest, PreallocatedLogThatIsWrittenAndRotatedWhileTheAgentIsStoppedI
   rotate_by_rename();
   start_agent();
   run_until_removed("engine.log.1");
-  EXPECT_TRUE(list_complete_versions("engine.log") == std::vector{content});
+  EXPECT_TRUE(list_complete_versions("engine.log.1") == std::vector{content});
 }
 
 TEST_F(FollowTest, FileInAnotherDirectoryContinuesALogOnlyWithItsBytes) {
@@ -224,7 +224,7 @@ TEST_F(FollowTest, FileInAnotherDirectoryContinuesALogOnlyWithItsBytes) {
   copy_file(path_, spool_.directory / "old/engine.log.1");
   resize_file(path_, 0);
   run_until_removed("old/engine.log.1");
-  EXPECT_THAT(list_complete_versions("engine.log"), ElementsAre("next"));
+  EXPECT_THAT(list_complete_versions("engine.log"), ElementsAre(header + "log", "next"));
 }
 
 TEST_F(FollowTest, ReusedFileIsTheLatestVersion) {
@@ -236,7 +236,7 @@ TEST_F(FollowTest, ReusedFileIsTheLatestVersion) {
   rename(path_, get_path(2));
   rename(get_path(1), path_);
   spool_.write_file("engine.log", "generation 3");
-  expect_versions({"generation 2", "generation 3"});
+  expect_versions({"generation 1", "generation 2", "generation 3"});
 }
 
 TEST_F(FollowTest, RotatedLogThatStaysOpenBlocksNoLaterVersion) {
@@ -266,8 +266,7 @@ TEST_F(FollowTest, DeletedLogThatWasOvertakenSurvivesAReload) {
   writer << " two";
   writer.close();
   run_agent(10s);
-  EXPECT_THAT(list_complete_versions("engine.log"), ElementsAre("next"));
-  EXPECT_THAT(list_complete_versions("engine.log.deleted"), ElementsAre("one two"));
+  EXPECT_THAT(list_complete_versions("engine.log"), ElementsAre("one two", "next"));
 }
 
 TEST_F(FollowTest, RefusedLogBlocksNoLaterVersion) {
@@ -355,7 +354,7 @@ TEST_F(FollowTest, GrowingLogReachesItsDeadlineAcrossARestart) {
   run_until_committed(7);
 }
 
-TEST_F(FollowTest, OvertakenLogThatWasMovedUnnoticedTakesItsPresentPath) {
+TEST_F(FollowTest, OvertakenLogThatReturnsToTheSpoolKeepsItsNameAndOrder) {
   std::ofstream writer(path_);
   writer << "one" << std::flush;
   start_agent();
@@ -369,7 +368,7 @@ TEST_F(FollowTest, OvertakenLogThatWasMovedUnnoticedTakesItsPresentPath) {
   rename(outside.directory / "log", get_path(7));
   writer.close();
   run_until_removed("engine.log.7");
-  EXPECT_THAT(list_complete_versions("engine.log.7"), ElementsAre("one"));
+  EXPECT_THAT(list_complete_versions("engine.log"), ElementsAre("one", "next"));
 }
 
 TEST_F(FollowTest, OvertakenLogKeepsItsRuleUnderItsNewName) {

@@ -7,13 +7,14 @@
 namespace haul::agent {
 namespace {
 
-// Without IN_MODIFY: a file that is open for writing is polled or not ready.
+// Without IN_MODIFY: a file that is open for writing has its own watch, or is not ready.
 constexpr std::uint32_t kDirectoryEvents =
     IN_CREATE | IN_CLOSE_WRITE | IN_ATTRIB | IN_MOVED_FROM | IN_MOVED_TO | IN_DELETE;
 
-// Returns false if there was no event.
-bool read_events(const FileDescriptor& inotify,
-                 const std::function<void(const inotify_event&)>& handler) {
+}  // namespace
+
+bool read_inotify_events(const FileDescriptor& inotify,
+                         const std::function<void(const inotify_event&)>& handler) {
   alignas(inotify_event) std::array<char, 65'536> buffer;
   const ssize_t size = ::read(inotify.get(), buffer.data(), buffer.size());
   for (ssize_t offset = 0; offset < size;) {
@@ -23,8 +24,6 @@ bool read_events(const FileDescriptor& inotify,
   }
   return size > 0;
 }
-
-}  // namespace
 
 void DirectoryWatcher::watch_directory(const FileDescriptor& descriptor,
                                        const std::string& directory) {
@@ -44,7 +43,7 @@ void DirectoryWatcher::watch_directory(const FileDescriptor& descriptor,
 SpoolChanges DirectoryWatcher::read_changes() {
   SpoolChanges changes;
   const std::scoped_lock lock(mutex_);
-  read_events(inotify_, [&](const inotify_event& event) {
+  read_inotify_events(inotify_, [&](const inotify_event& event) {
     changes.needs_scan |= (event.mask & IN_Q_OVERFLOW) != 0;
     if ((event.mask & IN_IGNORED) != 0) directories_.erase(event.wd);
     const auto directory = directories_.find(event.wd);
@@ -80,7 +79,7 @@ std::uint64_t WriteCloseCounter::count_closes(int watch) {
     if ((event.mask & IN_Q_OVERFLOW) != 0) ++overflow_count_;
     if (watches_.contains(event.wd)) ++watches_.at(event.wd).close_count;
   };
-  while (read_events(inotify_, count_event)) {
+  while (read_inotify_events(inotify_, count_event)) {
   }
   return watches_.at(watch).close_count + overflow_count_;
 }

@@ -12,6 +12,10 @@
 
 namespace haul::agent {
 
+// Returns false if there was no event.
+bool read_inotify_events(const FileDescriptor& inotify,
+                         const std::function<void(const inotify_event&)>& handler);
+
 struct SpoolChanges {
   std::map<std::string, bool> paths;  // Whether each is a directory.
   bool needs_scan = false;

@@ -3,7 +3,6 @@
 #include <absl/strings/ascii.h>
 #include <dirent.h>
 #include <fcntl.h>
-#include <spdlog/spdlog.h>
 #include <sys/stat.h>
 
 #include <deque>
@@ -11,7 +10,7 @@
 #include "os/runtime/event_loop.h"
 #include "truck/agent/core/spool_path.h"
 #include "truck/agent/io/descriptor_path.h"
-#include "truck/agent/io/overflow_backups.h"
+#include "truck/agent/io/posix_spool.h"
 #include "truck/agent/spool/scanner.h"
 #include "truck/agent/state/quarantine.h"
 #include "truck/source/posix_file.h"
@@ -42,26 +41,6 @@ std::vector<Entry> list_entries(const std::filesystem::path& directory) {
   return entries;
 }
 
-// Hidden or restored. It is in a parent directory if that of the log was deleted.
-std::optional<std::string> find_backup_name(const std::filesystem::path& spool_directory,
-                                            const FileRecord& record) {
-  for (std::string directory = get_directory(record.name);;
-       directory = get_parent_directory(directory)) {
-    for (const Entry& entry : list_entries(spool_directory / directory)) {
-      const std::string& name = entry.base_name;
-      if (is_backup_path(is_quarantine_name(name) ? get_restored_name(name) : name, record,
-                         BackupKind::kComplete))
-        return name;
-    }
-    if (directory.empty()) return std::nullopt;
-  }
-}
-
-bool is_at_recorded_path(SpoolFileSystem& spool, const FileRecord& record) {
-  const FileStat stat = spool.read_stat(record.path).value_or(FileStat{});
-  return stat.inode == record.stat.inode && stat.birth_time_ns == record.stat.birth_time_ns;
-}
-
 // Empty unless the canonical `path` is below `directory`.
 std::string find_relative_path(const std::filesystem::path& directory, const std::string& path) {
   std::error_code error;
@@ -78,21 +57,21 @@ bool is_rotated_out_of_spool(const LogSearch& search, const OpenLog& log) {
          (spool_path.empty() || is_excluded(search.ignore_list, spool_path, false));
 }
 
-// Opens the logs of some records, by their inodes and birth times.
+// Opens logs by their inodes and birth times.
 class LogFinder {
  public:
   explicit LogFinder(DescriptorCloser close_descriptor)
       : close_descriptor_(std::move(close_descriptor)) {}
 
-  void add_record(const FileRecord& record) {
-    missing_records_.emplace(record.stat.inode, &record);
+  void add_location(const LogLocation& location) {
+    missing_logs_.emplace(location.stat.inode, location);
   }
 
   // Returns the paths of the subdirectories.
   std::vector<std::filesystem::path> search_directory(const std::filesystem::path& directory) {
     std::vector<std::filesystem::path> subdirectories;
     for (const auto& [name, inode, may_be_directory] : list_entries(directory)) {
-      if (missing_records_.contains(inode)) check_path(directory / name);
+      if (missing_logs_.contains(inode)) check_path(directory / name);
       if (may_be_directory) subdirectories.push_back(directory / name);
     }
     return subdirectories;
@@ -105,7 +84,7 @@ class LogFinder {
     std::deque directories{std::filesystem::canonical(first_directory, error)};
     std::optional<dev_t> device;
     std::set<ino_t> visited_inodes;
-    for (; !directories.empty() && !missing_records_.empty() && runtime::read_clock() < deadline;
+    for (; !directories.empty() && !missing_logs_.empty() && runtime::read_clock() < deadline;
          directories.pop_front()) {
       const std::filesystem::path directory = directories.front();
       struct stat status {};
@@ -122,7 +101,7 @@ class LogFinder {
 
   void search_descriptors() {
     for (const Entry& process : list_entries("/proc")) {
-      if (missing_records_.empty() || !absl::ascii_isdigit(process.base_name.front())) continue;
+      if (missing_logs_.empty() || !absl::ascii_isdigit(process.base_name.front())) continue;
       const std::filesystem::path directory = fmt::format("/proc/{}/fd", process.base_name);
       for (const Entry& descriptor : list_entries(directory)) {
         std::error_code error;
@@ -133,7 +112,7 @@ class LogFinder {
   }
 
   [[nodiscard]] const std::vector<OpenLog>& get_logs() const { return logs_; }
-  [[nodiscard]] const auto& get_missing_records() const { return missing_records_; }
+  [[nodiscard]] const auto& get_missing_logs() const { return missing_logs_; }
 
  private:
   // O_PATH has no effect on another file.
@@ -142,78 +121,54 @@ class LogFinder {
     const std::optional<FileStat> stat =
         upload::read_stat_at(handle.get(), "", path).value_or(std::nullopt);
     if (!stat) return;
-    const auto [first, last] = missing_records_.equal_range(stat->inode);
+    const auto [first, last] = missing_logs_.equal_range(stat->inode);
     const auto entry = std::find_if(first, last, [&](const auto& candidate) {
-      return candidate.second->stat.birth_time_ns == stat->birth_time_ns;
+      return candidate.second.stat.birth_time_ns == stat->birth_time_ns;
     });
     if (entry == last) return;
     FileDescriptor file(
         ::open(get_descriptor_path(handle.get()).c_str(), O_RDONLY | O_CLOEXEC | O_NONBLOCK));
     if (!file.is_valid()) return;
-    const FileRecord& record = *missing_records_.extract(entry).mapped();
+    const LogLocation location = missing_logs_.extract(entry).mapped();
     logs_.push_back(
-        {make_posix_spool_file(std::move(file), record.path, close_counter_, close_descriptor_),
-         *stat, record.name, record.path, false, record.number});
+        {make_posix_spool_file(std::move(file), location.path, close_counter_, close_descriptor_),
+         location.name, location.path, false, location.has_capture});
   }
 
   DescriptorCloser close_descriptor_;
   std::shared_ptr<WriteCloseCounter> close_counter_ = std::make_shared<WriteCloseCounter>();
-  std::multimap<std::uint64_t, const FileRecord*> missing_records_;  // By inode.
+  std::multimap<std::uint64_t, LogLocation> missing_logs_;  // By inode.
   std::vector<OpenLog> logs_;
 };
 
 }  // namespace
 
-std::vector<OpenLog> reopen_moved_logs(const LogSearch& search) {
-  LogFinder finder(search.close_descriptor);
-  for (const FileRecord& record : search.records) {
-    if (record.moved_path.empty() || find_backup_name(search.spool_directory, record)) continue;
-    finder.add_record(record);
-    finder.search_directory(get_directory(record.moved_path));
-  }
-  finder.search_file_system(search.spool_directory, SIZE_MAX);
-  for (const auto& [inode, record] : finder.get_missing_records()) {
-    spdlog::warn("cannot reopen the moved log {:?}, last seen at {:?}", record->name,
-                 record->moved_path);
-  }
-  return finder.get_logs();
-}
-
-std::vector<OpenLog> reopen_rotated_logs(const LogSearch& search) {
+std::vector<OpenLog> reopen_logs(const LogSearch& search,
+                                 const std::vector<LogLocation>& locations) {
   const auto spool = make_unwatched_spool(search.spool_directory);
-  LogFinder finder(search.close_descriptor);
-  std::set<std::string> directories;
-  for (const FileRecord& record : search.records) {
-    if (!record.moved_path.empty() || is_at_recorded_path(*spool, record) ||
-        find_backup_name(search.spool_directory, record))
-      continue;
-    finder.add_record(record);
-    directories.insert(get_directory(record.path));
+  LogFinder deleted_logs(search.close_descriptor);
+  for (const LogLocation& location : locations) {
+    const FileStat stat = spool->read_stat(location.path).value_or(FileStat{});
+    if (location.stat.inode != 0 &&
+        (stat.inode != location.stat.inode || stat.birth_time_ns != location.stat.birth_time_ns))
+      deleted_logs.add_location(location);
   }
-  for (const std::string& directory : directories)
-    finder.search_directory(search.spool_directory / directory);
-  finder.search_file_system(search.spool_directory, kMaxNearDirectoryCount);
-  std::vector<OpenLog> logs = finder.get_logs();
-  std::erase_if(logs, [&](const OpenLog& log) { return !is_rotated_out_of_spool(search, log); });
-  return logs;
-}
-
-std::vector<RecoveredLog> reopen_deleted_logs(const LogSearch& search) {
-  const auto spool = make_unwatched_spool(search.spool_directory);
-  LogFinder finder(search.close_descriptor);
-  std::map<std::optional<std::uint64_t>, std::string> suffixes;  // By record number.
-  for (const FileRecord& record : search.records) {
-    if (is_at_recorded_path(*spool, record)) continue;
-    std::optional<std::string> name = find_backup_name(search.spool_directory, record);
-    if (!name) name = find_backup_name(search.state_directory / kOverflowDirectoryName, record);
-    if (name && !is_quarantine_name(*name)) continue;  // It has been restored.
-    if (name) suffixes[record.number] = name->substr(name->rfind('-'));
-    finder.add_record(record);
+  deleted_logs.search_descriptors();
+  LogFinder moved_logs(search.close_descriptor);
+  LogFinder rotated_logs(search.close_descriptor);
+  for (const auto& [inode, location] : deleted_logs.get_missing_logs()) {
+    const bool has_moved = !location.moved_path.empty();
+    LogFinder& finder = has_moved ? moved_logs : rotated_logs;
+    finder.add_location(location);
+    finder.search_directory(has_moved ? std::filesystem::path(get_directory(location.moved_path))
+                                      : search.spool_directory / get_directory(location.path));
   }
-  finder.search_descriptors();
-  std::vector<RecoveredLog> logs;
-  for (const OpenLog& log : finder.get_logs())
-    logs.push_back({log, suffixes[log.record_number], log.stat.inode});
+  moved_logs.search_file_system(search.spool_directory, SIZE_MAX);
+  rotated_logs.search_file_system(search.spool_directory, kMaxNearDirectoryCount);
+  std::vector<OpenLog> logs = deleted_logs.get_logs();
+  std::ranges::copy(moved_logs.get_logs(), std::back_inserter(logs));
+  std::ranges::copy_if(rotated_logs.get_logs(), std::back_inserter(logs),
+                       std::bind_front(is_rotated_out_of_spool, search));
   return logs;
 }
 

@@ -25,7 +25,6 @@ namespace {
 using upload::make_file_error;
 
 constexpr int kDirectoryFlags = O_RDONLY | O_DIRECTORY | O_CLOEXEC;
-constexpr std::uint64_t kComparedSize = 64 * kKibibyte;
 
 FileDescriptor open_beneath(int directory, const char* path, int flags) {
   open_how how{.flags = static_cast<std::uint64_t>(flags),
@@ -62,15 +61,11 @@ bool move_file(const Location& source, const Location& target, bool may_replace)
   return errno == ENOENT && call(::renameat2, 0);
 }
 
-// `offset` is the position of `copy`.
-Expected<> write_copy(SpoolFile& file, const FileDescriptor& copy, const std::string& path,
-                      std::uint64_t offset, const std::stop_token& stop_token) {
+Expected<> write_copy(SpoolFile& file, const FileDescriptor& copy, const std::string& path) {
   const Expected<FileStat> stat = file.read_stat();
   HAUL_TRY(stat);
   Buffer buffer(kMebibyte);
-  for (; offset < stat->size; offset += buffer.size()) {
-    if (stop_token.stop_requested())
-      return make_error(ErrorCause::kCancelled, "the copy to {:?} was cancelled", path);
+  for (std::uint64_t offset = 0; offset < stat->size; offset += buffer.size()) {
     const Expected<std::size_t> size = file.read(offset, buffer);
     HAUL_TRY(size);
     if (!write_all(copy, Bytes(buffer).first(*size))) return make_file_error("write", path);
@@ -81,11 +76,6 @@ Expected<> write_copy(SpoolFile& file, const FileDescriptor& copy, const std::st
   ::futimens(copy.get(), times.data());
   if (::fsync(copy.get()) != 0) return make_file_error("sync", path);
   return {};
-}
-
-FileDescriptor open_copy(const std::filesystem::path& spool_directory, const std::string& path) {
-  const FileDescriptor spool(::open(spool_directory.c_str(), kDirectoryFlags));
-  return open_beneath(spool.get(), path.c_str(), O_RDWR | O_CLOEXEC | O_NOCTTY | O_NONBLOCK);
 }
 
 // 0 if unknown.
@@ -117,7 +107,7 @@ class PosixSpool final : public SpoolFileSystem {
       const dirent* entry = ::readdir(stream.get());
       if (entry == nullptr) break;
       const std::string base_name = entry->d_name;
-      if (base_name == "." || base_name == ".." || is_hidden(base_name)) continue;
+      if (base_name == "." || base_name == "..") continue;
       const bool is_directory =
           entry->d_type == DT_UNKNOWN
               ? open_beneath(descriptor->get(), entry->d_name, O_PATH | O_DIRECTORY).is_valid()
@@ -221,11 +211,6 @@ class PosixSpool final : public SpoolFileSystem {
   }
 
  private:
-  [[nodiscard]] bool is_hidden(const std::string& base_name) const {
-    return !options_.hidden_suffix.empty() && is_quarantine_name(base_name) &&
-           base_name.ends_with(options_.hidden_suffix);
-  }
-
   static Expected<FileStat> read_regular_stat(const FileDescriptor& descriptor,
                                               const std::string& base_name,
                                               const std::string& path) {
@@ -282,11 +267,8 @@ std::shared_ptr<SpoolFileSystem> make_unwatched_spool(const std::filesystem::pat
   return make_posix_spool({.directory = directory, .close_descriptor = [](auto&&) {}});
 }
 
-Expected<FileDescriptor> copy_into_spool(const std::filesystem::path& spool_directory,
-                                         SpoolFile& file, const std::string& path,
-                                         const std::string& temporary_base_name,
-                                         const std::stop_token& stop_token,
-                                         std::uint64_t start_offset) {
+Expected<> copy_into_spool(const std::filesystem::path& spool_directory, SpoolFile& file,
+                           const std::string& path, const std::string& temporary_base_name) {
   const FileDescriptor spool(::open(spool_directory.c_str(), kDirectoryFlags));
   const auto locate_name = [&](const std::string& base_name) {
     return Location{open_beneath(spool.get(), (get_directory(path) + '.').c_str(), kDirectoryFlags),
@@ -298,53 +280,12 @@ Expected<FileDescriptor> copy_into_spool(const std::filesystem::path& spool_dire
   const FileDescriptor copy(
       ::openat(directory, source.base_name.c_str(), O_WRONLY | O_CREAT | O_EXCL | O_CLOEXEC, 0600));
   if (!copy.is_valid()) return make_file_error("create", path);
-  Expected<> result = write_copy(file, copy, path, start_offset, stop_token);
+  Expected<> result = write_copy(file, copy, path);
   if (result && !move_file(source, locate_name(get_base_name(path)), /*may_replace=*/true))
     result = make_file_error("create", path);
   if (!result) ::unlinkat(directory, source.base_name.c_str(), 0);
   ::fsync(directory);
-  HAUL_TRY(result);
-  return std::move(source.directory);
-}
-
-Expected<> extend_copy(const std::filesystem::path& spool_directory, SpoolFile& file,
-                       const std::string& path, const std::stop_token& stop_token) {
-  const FileDescriptor copy = open_copy(spool_directory, path);
-  const off_t size = copy.is_valid() ? ::lseek(copy.get(), 0, SEEK_END) : -1;
-  if (size < 0) return make_file_error("open", path);
-  Buffer expected(std::min<std::uint64_t>(size, kComparedSize));
-  Buffer actual(expected.size());
-  for (const std::uint64_t offset :
-       {std::uint64_t{0}, static_cast<std::uint64_t>(size) - expected.size()}) {
-    HAUL_TRY(upload::read_at(copy, offset, expected, path));
-    if (file.read(offset, actual) != actual.size() || actual != expected)
-      return make_error(ErrorCause::kFailed, "it differs from {:?} after offset={}", path, offset);
-  }
-  return write_copy(file, copy, path, size, stop_token);
-}
-
-Expected<> repair_copy(const std::filesystem::path& spool_directory, SpoolFile& file,
-                       const std::string& path, const std::stop_token& stop_token) {
-  const FileDescriptor copy = open_copy(spool_directory, path);
-  const off_t size = copy.is_valid() ? ::lseek(copy.get(), 0, SEEK_END) : -1;
-  if (size < 0) return make_file_error("open", path);
-  Buffer expected;
-  Buffer actual;
-  for (off_t offset = 0; offset < size; offset += std::ssize(expected)) {
-    if (stop_token.stop_requested())
-      return make_error(ErrorCause::kCancelled, "the comparison with {:?} was cancelled", path);
-    expected.resize(std::min<std::uint64_t>(size - offset, kComparedSize));
-    actual.resize(expected.size());
-    if (file.read(offset, expected) != expected.size())
-      return make_error(ErrorCause::kFailed, "it lacks the bytes of {:?} at offset={}", path,
-                        offset);
-    HAUL_TRY(upload::read_at(copy, offset, actual, path));
-    if (actual != expected &&
-        (::lseek(copy.get(), offset, SEEK_SET) < 0 || !write_all(copy, expected)))
-      return make_file_error("write", path);
-  }
-  ::lseek(copy.get(), size, SEEK_SET);
-  return write_copy(file, copy, path, size, stop_token);
+  return result;
 }
 
 Expected<> move_into_memory(SpoolFile& file) {
@@ -359,7 +300,7 @@ Expected<> move_into_memory(SpoolFile& file) {
   const std::string name = "a copy in memory";
   const FileDescriptor copy(::memfd_create("haul-log", MFD_CLOEXEC));
   if (!copy.is_valid()) return make_file_error("create", name);
-  HAUL_TRY(write_copy(file, copy, name, 0, {}));
+  HAUL_TRY(write_copy(file, copy, name));
   // DescriptorStore recognizes a log by its access mode.
   const FileDescriptor reader(
       ::open(get_descriptor_path(copy.get()).c_str(), O_RDONLY | O_CLOEXEC));

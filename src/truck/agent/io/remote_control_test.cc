@@ -384,11 +384,12 @@ class RequestedLogTest : public RemoteControlTest {
  protected:
   explicit RequestedLogTest(Duration rtt = 50ms) : RemoteControlTest(rtt) {}
 
-  void start_log(LinkPolicy link_policy) {
+  void start_log(LinkPolicy link_policy, bool captures = true) {
     config_.spool.rules.rules = {{.pattern = "engine.log*",
                                   .upload_class = {0, link_policy},
                                   .settle_time = 1h,
-                                  .follows = true}};
+                                  .follows = true,
+                                  .captures = captures}};
     writer_ << content_ << std::flush;
     start_agent();
     run_agent(1min);
@@ -437,7 +438,7 @@ TEST_F(RequestedLogTest, RequestOmitsTheLogThatStartsAfterATruncation) {
   start_log(LinkPolicy::kUnmeteredOnly);
   truncate_requested_log(/*makes_copy=*/true);
   EXPECT_EQ(report_.requests.at(0).matched_file_count, 1U);
-  EXPECT_THAT(get_ingest().contents, testing::SizeIs(1));
+  EXPECT_THAT(get_ingest().contents, testing::SizeIs(2));  // With the gap record.
 }
 
 TEST_F(RequestedLogTest, LogAfterATruncationMatchesOnlyALaterRequestAcrossARestart) {
@@ -470,14 +471,21 @@ TEST_F(RequestedLogTest, LogThatIsTruncatedAfterItsCommitCountsAsSaved) {
   EXPECT_EQ(report_.requests.at(0).saved_file_count, 2U);
 }
 
-TEST_F(RequestedLogTest, LogThatIsTruncatedWithoutACopyCountsAsUnsaved) {
+TEST_F(RequestedLogTest, LogThatIsTruncatedWithoutACopyIsSavedFromItsCapture) {
   start_log(LinkPolicy::kUnmeteredOnly);
+  truncate_requested_log(/*makes_copy=*/false);
+  EXPECT_THAT(report_.requests, ElementsAre(upload::RequestReport{1, 1, content_.size(), 1, true}));
+  EXPECT_TRUE(list_complete_versions("engine.log") == std::vector{content_});
+}
+
+TEST_F(RequestedLogTest, UncapturedLogThatIsTruncatedWithoutACopyCountsAsUnsaved) {
+  start_log(LinkPolicy::kUnmeteredOnly, /*captures=*/false);
   truncate_requested_log(/*makes_copy=*/false);
   EXPECT_EQ(report_.requests.at(0).saved_file_count + 1, report_.requests.at(0).matched_file_count);
 }
 
-TEST_F(RequestedLogTest, LogThatRegrowsWhileTheAgentIsStoppedCountsAsUnsaved) {
-  start_log(LinkPolicy::kUnmeteredOnly);
+TEST_F(RequestedLogTest, UncapturedLogThatRegrowsWhileTheAgentIsStoppedCountsAsUnsaved) {
+  start_log(LinkPolicy::kUnmeteredOnly, /*captures=*/false);
   send_requests({{1, "engine.log"}});
   run_until_committed(2'000'000);
   stop_agent();

@@ -57,6 +57,7 @@ void read_rules(config::Table root, RuleSet& rules) {
     }
     table.read("follow", rule.follows);
     if (rule.follows) rule.settle_time = kLongSettleTime;
+    table.read("capture", rule.captures);
     table.read("on_request", rule.is_on_request);
     if (rule.is_on_request && (rule.follows || rule.deadline)) {
       table.report_error("on_request",

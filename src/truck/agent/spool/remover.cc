@@ -34,16 +34,6 @@ void Remover::retire_record(std::uint64_t number) {
                [&](Batch& batch) { batch.retired_records.push_back(number); });
 }
 
-std::function<void()> Remover::defer_retirement(std::uint64_t number) {
-  instances_.claim_record(number, [] {});
-  ++deferred_record_count_;
-  return [this, number] {
-    --deferred_record_count_;
-    instances_.release_record(number);
-    retire_record(number);
-  };
-}
-
 void Remover::request_sync(const std::string& directory, std::uint64_t device, TimePoint now) {
   add_to_batch(directory, [&](Batch& batch) {
     batch.device = device;

@@ -27,8 +27,6 @@ class Remover {
   // Erases an unclaimed record whose file is gone, once a power loss cannot bring the file back.
   // Leaves it to the VolumeTable instead if the file's volume is absent.
   void retire_record(std::uint64_t number);
-  // Claims the record, and returns a function that retires it.
-  [[nodiscard]] std::function<void()> defer_retirement(std::uint64_t number);
   // Makes the entries durable that `directory` has at `now`.
   void request_sync(const std::string& directory, std::uint64_t device, TimePoint now);
   // Returns null if the syncs that were requested until `time` have ended.
@@ -40,7 +38,7 @@ class Remover {
   [[nodiscard]] bool is_unrestored(const std::string& path) const {
     return unrestored_paths_.contains(path);
   }
-  [[nodiscard]] bool is_idle() const { return batches_.empty() && deferred_record_count_ == 0; }
+  [[nodiscard]] bool is_idle() const { return batches_.empty(); }
 
  private:
   struct Batch {
@@ -67,7 +65,6 @@ class Remover {
   std::shared_ptr<SpoolFileSystem> file_system_;
   bool detects_writers_ = true;
   std::uint64_t restoration_count_ = 0;
-  std::size_t deferred_record_count_ = 0;
   std::set<std::string> unrestored_paths_;
   std::map<std::string, Batches> batches_;  // Of each directory in which a batch is running.
 };

@@ -234,8 +234,15 @@ void SpoolSource::compare_hashes() {
 void SpoolSource::update_record() {
   const FileRecord& record = get_record();
   const bool has_seal = is_seal_irrevocable_ || (is_ready_to_seal() && is_proven());
-  const Permission permission{reader_.get_hashed_size(), has_seal, record.ordinal};
+  const Permission permission{reader_.get_hashed_size(), has_seal, record.ordinal,
+                              synced_.relies_on_capture || condition_.durable_size > 0};
   if (permission == synced_ || (derives_id_ && !has_seal)) return;
+  const bool is_durable = permission.size <= condition_.durable_size;
+  if (is_durable && permission == Permission{permission.size, synced_.has_seal, synced_.ordinal,
+                                             synced_.relies_on_capture}) {
+    synced_ = permission;
+    return notify_handlers();
+  }
   is_syncing_ = true;
   if (!record.is_followed && has_seal && !is_seal_irrevocable_ &&
       durable_version_ != condition_.version) {
@@ -246,14 +253,15 @@ void SpoolSource::update_record() {
       advance();
     });
   }
-  if (!record.is_followed || permission.size == synced_.size) {
+  if (!record.is_followed || is_durable || permission.size == synced_.size) {
     return write_record(permission, reader_.get_end_state());
   }
   // Otherwise each power loss would cut the log below the recorded state, and restart its upload.
   sync_file([this, permission, state = reader_.get_end_state()] {
     write_record({.size = permission.size,
                   .has_seal = is_seal_irrevocable_,
-                  .ordinal = get_record().ordinal},
+                  .ordinal = get_record().ordinal,
+                  .relies_on_capture = permission.relies_on_capture},
                  state);
   });
 }
@@ -261,24 +269,20 @@ void SpoolSource::update_record() {
 // After a failure the page cache may hold the only copy, so the upload must not wait. Linux reports
 // a write error once, so the success of another sync would prove nothing.
 void SpoolSource::sync_file(std::function<void()> handler) {
-  const OpenLog log{.file = file_, .name = get_record().name, .record_number = record_number_};
-  jobs_.submit_job(
-      [log, extend_backup = get_record().is_followed ? context_.config.extend_backup : nullptr] {
-        if (extend_backup) extend_backup(log);
-        return log.file->sync();
-      },
-      [this, handler = std::move(handler)](const Expected<>& result) {
-        if (failure_) return;
-        if (!result && !std::exchange(has_sync_failed_, true))
-          spdlog::warn("uploading unsynced bytes: {}", result.error().message);
-        handler();
-      });
+  jobs_.submit_job([file = file_] { return file->sync(); },
+                   [this, handler = std::move(handler)](const Expected<>& result) {
+                     if (failure_) return;
+                     if (!result && !std::exchange(has_sync_failed_, true))
+                       spdlog::warn("uploading unsynced bytes: {}", result.error().message);
+                     handler();
+                   });
 }
 
 void SpoolSource::write_record(const Permission& permission, const Sha256State& state) {
   StateStore& store = context_.store;
   FileRecord& record = store.edit_record(record_number_);
   record.hashed_state = state;
+  record.relies_on_capture |= permission.relies_on_capture;
   record.seal.reset();
   if (permission.has_seal) record.seal = {state.byte_count, state.compute_digest()};
   record.stat = make_persistent_stat(condition_.version.stat, file_->get_traits());

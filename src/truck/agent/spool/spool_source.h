@@ -13,6 +13,8 @@ struct FileCondition {
   bool is_stable = false;    // Any later write changes `version`; see FileVersion.
   bool is_finished = false;  // No further write is expected.
   bool has_unknown_writers = false;
+  // Of a capture: these bytes survive a power loss, and change only with its change time.
+  std::uint64_t durable_size = 0;
 };
 
 struct SourceFailure {
@@ -29,7 +31,8 @@ struct SourceFailure {
 };
 
 // Keeps three invariants; see models/growing.m and models/stat.m.
-//  - A byte is available only after a synced record has a hash state that covers it.
+//  - A byte is available only after a synced record has a hash state that covers it, or names a
+//    capture in which it is durable.
 //  - The ordinal and the Seal are given only after they are synced, and no byte follows the Seal.
 //  - The Seal is given only for bytes that the file has had all at one time. That is proven by a
 //    stable version that lasts through a whole pass over the file: the first, or else another.
@@ -88,6 +91,7 @@ class SpoolSource final : public upload::Source {
     std::uint64_t size = 0;
     bool has_seal = false;
     upload::Ordinal ordinal;
+    bool relies_on_capture = false;
 
     bool operator==(const Permission&) const = default;
   };

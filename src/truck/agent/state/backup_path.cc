@@ -42,12 +42,6 @@ std::string make_incomplete_backup_name(const std::string& hidden_path) {
   return make_hidden_backup_name(get_restored_name(name), suffix, BackupKind::kIncomplete);
 }
 
-std::string clear_record_number(std::string path) {
-  const std::string_view suffix = find_backup_suffix(path);
-  if (!suffix.empty()) path.replace(path.size() - suffix.size(), suffix.find('-'), ".0");
-  return path;
-}
-
 bool has_backup_suffix(std::string_view path) { return !find_backup_suffix(path).empty(); }
 
 std::string remove_backup_affixes(const std::string& path) {
@@ -59,16 +53,11 @@ std::string remove_backup_affixes(const std::string& path) {
          name.substr(name.starts_with(kIncompletePrefix) ? kIncompletePrefix.size() : 0);
 }
 
-bool is_backup_path(std::string_view path, const FileRecord& record, BackupKind kind) {
+bool is_backup_path(std::string_view path, const FileRecord& record) {
   const std::string_view suffix = find_backup_suffix(path);
   return !suffix.empty() && suffix.starts_with(fmt::format(".{}-", record.number)) &&
-         make_hidden_backup_name(record.name, suffix, kind) ==
+         make_hidden_backup_name(record.name, suffix, BackupKind::kComplete) ==
              fmt::format("{}-{}", kQuarantineName, get_base_name(path));
-}
-
-bool is_backup_path(std::string_view path, const FileRecord& record) {
-  return is_backup_path(path, record, BackupKind::kComplete) ||
-         is_backup_path(path, record, BackupKind::kIncomplete);
 }
 
 }  // namespace haul::agent

@@ -1,7 +1,5 @@
-// What outlives the replacement of a pipeline, or of the agent within one process.
+// What outlives the replacement of the agent: within one process, or in the service manager.
 #pragma once
-
-#include <set>
 
 #include "truck/agent/state/state.h"
 
@@ -10,14 +8,20 @@ namespace haul::agent {
 // An unsaved followed file. Once it is deleted, only this descriptor leads to it.
 struct OpenLog {
   std::shared_ptr<SpoolFile> file;
+  std::string name;  // The path that it first had.
+  std::string path;  // The last known one in the spool.
+  bool is_in_spool = false;
+  bool has_capture = false;  // Its capture is removed only once the log is saved.
+  bool has_uncaptured_bytes = false;
+};
+
+// Where the agent has last seen a log that it had not read to its end.
+struct LogLocation {
+  std::string name;
+  std::string path;
+  std::string moved_path;  // Absolute; empty unless the log has left the spool.
   FileStat stat;
-  std::string name;  // Of its record, or else its first path.
-  std::string path;  // The last known one.
-  bool is_in_spool = true;
-  std::optional<std::uint64_t> record_number;
-  std::set<std::string> link_paths;
-  std::uint64_t committed_bytes = 0;
-  bool is_waiting = false;  // After a write below its sent length.
+  bool has_capture = true;
 };
 
 struct Handover {

@@ -4,6 +4,7 @@
 
 #include <algorithm>
 
+#include "truck/agent/core/capture_file_system.h"
 #include "truck/agent/core/spool_path.h"
 #include "truck/agent/state/backup_path.h"
 
@@ -58,8 +59,6 @@ InstanceTable::InstanceTable(StateStore& store) : store_(store) {
     add_to_indexes(record);
     if (!record.highest_name_ordinal.is_assigned())
       store_.edit_record(number).highest_name_ordinal = get_ordinal_bound();
-    if (!record.first_modification_time_ns)
-      store_.edit_record(number).first_modification_time_ns = record.stat.modification_time_ns;
     if (!record.is_superseded) unconfirmed_numbers_.insert(number);
     next_number_ = number + 1;
   }
@@ -103,7 +102,6 @@ void InstanceTable::erase_missing_record(std::uint64_t number) {
 void InstanceTable::set_path(std::uint64_t number, const std::string& path) {
   if (get_record(number).path == path) return;
   FileRecord& record = store_.edit_record(number);
-  record.path_before_backup = has_backup_suffix(path) ? record.get_rule_path(record.path) : "";
   numbers_by_path_.erase({std::exchange(record.path, path), number});
   numbers_by_path_.emplace(path, number);
 }
@@ -121,12 +119,7 @@ void InstanceTable::reset_record(std::uint64_t number) {
             .stat = record.stat,
             .is_followed = record.is_followed,
             .is_superseded = record.is_superseded,
-            .highest_name_ordinal = record.highest_name_ordinal,
-            .first_modification_time_ns = record.first_modification_time_ns,
-            .former_name = record.former_name,
-            .keeps_former_rule = record.keeps_former_rule,
-            .path_before_backup = record.path_before_backup,
-            .moved_path = record.moved_path};
+            .highest_name_ordinal = record.highest_name_ordinal};
   store_.set_volatile(number, false);
   discard_ordinal(number);
 }
@@ -146,7 +139,8 @@ std::vector<std::uint64_t> InstanceTable::list_unclaimed_records() const {
 std::optional<std::uint64_t> InstanceTable::find_record(const std::string& path,
                                                         const FileStat& stat) const {
   const auto is_available = [this](const FileRecord& record) {
-    return !record.is_truncated && !is_claimed(record.number);
+    return !record.is_truncated && !record.path.starts_with(kCaptureDirectory) &&
+           !is_claimed(record.number);
   };
   for (const std::uint64_t number : list_records_at(path)) {
     const FileRecord& record = get_record(number);
@@ -194,20 +188,19 @@ std::vector<std::uint64_t> InstanceTable::list_unclaimed_predecessors(std::uint6
   return numbers;
 }
 
-std::vector<std::uint64_t> InstanceTable::list_copy_sources(const std::string& path) const {
-  std::vector<std::uint64_t> numbers;
-  std::ranges::copy_if(followed_numbers_, std::back_inserter(numbers), [&](std::uint64_t number) {
-    const FileRecord& record = get_record(number);
-    return is_rotated_path(path, record.name) || is_backup_path(path, record);
-  });
-  return numbers;
+std::optional<std::uint64_t> InstanceTable::find_record_at(const std::string& path) const {
+  for (const std::uint64_t number : list_records_at(path)) {
+    if (!is_claimed(number)) return number;
+  }
+  return std::nullopt;
 }
 
-bool InstanceTable::has_log_at_name(const std::string& path) const {
-  return std::ranges::any_of(list_records_at(path), [&](std::uint64_t number) {
-    const FileRecord& record = get_record(number);
-    return record.is_followed && record.name == path && record.former_name.empty();
-  });
+std::optional<std::uint64_t> InstanceTable::find_record_of_backup(const std::string& path) const {
+  if (!has_backup_suffix(path)) return std::nullopt;
+  for (const std::uint64_t number : followed_numbers_) {
+    if (!is_claimed(number) && is_backup_path(path, get_record(number))) return number;
+  }
+  return std::nullopt;
 }
 
 upload::Ordinal InstanceTable::get_ordinal(std::uint64_t number) {

@@ -29,10 +29,6 @@ class InstanceTable {
   std::uint64_t create_record(const std::string& path);
   // The next instance of the same name.
   [[nodiscard]] std::optional<std::uint64_t> find_successor(std::uint64_t number) const;
-  // The last instance of the same name, which may be `number` itself.
-  [[nodiscard]] std::uint64_t find_last_instance(std::uint64_t number) const {
-    return *numbers_by_name_.at(get_record(number).name).rbegin();
-  }
   // Precondition: the file has durably left the spool.
   void erase_record(std::uint64_t number);
   // The same for a file that another program has deleted, or renamed unnoticed.
@@ -56,10 +52,10 @@ class InstanceTable {
   [[nodiscard]] bool is_saved(const std::string& path, const FileStat& stat) const;
   // The unclaimed records of earlier instances of the same name.
   [[nodiscard]] std::vector<std::uint64_t> list_unclaimed_predecessors(std::uint64_t number) const;
-  // A log that was named after `path` was last seen there.
-  [[nodiscard]] bool has_log_at_name(const std::string& path) const;
-  // Of the followed files of which `path` could be a rotated copy or a backup, oldest first.
-  [[nodiscard]] std::vector<std::uint64_t> list_copy_sources(const std::string& path) const;
+  // The unclaimed record with that path, whatever its file.
+  [[nodiscard]] std::optional<std::uint64_t> find_record_at(const std::string& path) const;
+  // The unclaimed record of the log whose complete backup release 0.2 has left at `path`.
+  [[nodiscard]] std::optional<std::uint64_t> find_record_of_backup(const std::string& path) const;
 
   // Assigns one if the instance has none; the caller syncs it before it is sent. The result is
   // unassigned for a superseded instance, without an epoch, and while needs_order_check().

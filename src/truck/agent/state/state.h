@@ -5,6 +5,7 @@
 #include <map>
 #include <optional>
 
+#include "base/tagged_codec.h"
 #include "truck/agent/core/link_budget.h"
 #include "truck/agent/core/spool_file_system.h"
 #include "truck/agent/core/truck_clock.h"
@@ -18,7 +19,7 @@ namespace haul::agent {
 struct FileRecord {
   std::uint64_t number = 0;  // Ascends in order of appearance.
   std::string name;          // Of the upload: the path that the file first had.
-  std::string path;
+  std::string path;          // For a log, that of its capture if it has one.
   std::optional<upload::VersionId> upload_id;
   upload::Ordinal ordinal;
   FileStat stat;  // Without the fields that do not survive a remount.
@@ -31,42 +32,24 @@ struct FileRecord {
   std::optional<upload::Seal> seal;  // May have been sent.
   bool is_complete = false;
   bool is_followed = false;
-  Buffer head;  // The first bytes of a followed file, by which its copy is recognized.
-  // The followed file has lost the hashed bytes, so only a copy can continue the instance.
+  ReservedField former_head;
+  // Only from release 0.2: the followed file has lost the hashed bytes.
   bool is_truncated = false;
   // A later instance of the name may have completed, so this one takes no further ordinal.
   bool is_superseded = false;
   // No attempt under the name is higher, unless this state is older than the last one.
   upload::Ordinal highest_name_ordinal;
-  // When the file first had content. Absent in a record of release 0.2.
-  std::optional<std::int64_t> first_modification_time_ns;
-  // Of the log that this file is, or may be a copy of. It is expendable only under that rule too.
-  std::string former_name;
-  bool keeps_former_rule = false;  // The file certainly is that log.
-  std::string path_before_backup;  // If the file is a restored backup, the last path of its log.
-  std::string moved_path;          // Absolute; the last one of a log that has left the spool.
-  // If `head` has only zeros, the end of a nonzero byte of the log, or 0. See Inspection.
-  std::uint64_t nonzero_end_offset = 0;
-
-  [[nodiscard]] const std::string& get_rule_name() const {
-    return keeps_former_rule ? former_name : name;
-  }
-  // Without a birth time, any other file may reuse the log's inode number.
-  [[nodiscard]] bool has_identifiable_log() const { return is_followed && stat.birth_time_ns != 0; }
-  // A later process knows the directory of the moved log. Outside the bind mount through which it
-  // was opened, its path is "/".
-  [[nodiscard]] bool has_reopenable_log() const {
-    return has_identifiable_log() && moved_path.size() > 1;
-  }
-  // The path whose rule applies to the file at `file_path`.
-  [[nodiscard]] const std::string& get_rule_path(const std::string& file_path) const {
-    return path_before_backup.empty() ? file_path : path_before_backup;
-  }
+  std::array<ReservedField, 4> unused;
+  std::string moved_path;  // Only from release 0.2; see CaptureHeader::moved_path.
+  ReservedField former_nonzero_end_offset;
+  // Instead of `hashed_state`, the capture at `path` has every byte that may have been sent, while
+  // it has the change time of `stat`.
+  bool relies_on_capture = false;
 
   HAUL_FIELDS(number, name, path, upload_id, ordinal, stat, is_stat_proof, hashed_state,
-              resume_state, seal, is_complete, is_followed, head, is_truncated, is_superseded,
-              highest_name_ordinal, first_modification_time_ns, former_name, keeps_former_rule,
-              path_before_backup, moved_path, nonzero_end_offset)
+              resume_state, seal, is_complete, is_followed, former_head, is_truncated,
+              is_superseded, highest_name_ordinal, unused[0], unused[1], unused[2], unused[3],
+              moved_path, former_nonzero_end_offset, relies_on_capture)
   bool operator==(const FileRecord&) const = default;
 };
 
@@ -127,6 +110,7 @@ struct TruckState {
   SocketAddress slow_control_server;
   ReservedField previous_boot_id;
   std::vector<Volume> volumes;
+  std::uint64_t gap_count = 0;  // Saved gap records.
 
   HAUL_FIELDS(is_paused, time_lower_bound, link_usage, link_bindings, epoch, run_time_ms,
               learned_servers, server_names, format1_change_time_ns, dropped_file_count,
@@ -134,7 +118,7 @@ struct TruckState {
               learned_aliases, last_drop_unix_seconds, exhaustion_report_unix_seconds,
               has_subscribed, confirmed_unix_seconds, clock_steps, boot_id, boot_date_ns,
               confirmed_boot_unix_seconds, slow_control_link, slow_control_server, previous_boot_id,
-              volumes)
+              volumes, gap_count)
   bool operator==(const TruckState&) const = default;
 };
 

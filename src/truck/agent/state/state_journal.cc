@@ -8,7 +8,8 @@
 namespace haul::agent {
 namespace {
 
-constexpr std::uint32_t kFormatVersion = 2;
+constexpr std::uint32_t kFormatVersion = 3;
+constexpr std::uint32_t kMinFormatVersion = 2;
 constexpr std::uint64_t kMinJournalCapacity = 256 * kKibibyte;
 // A frame is the SHA-256 of its payload, the payload's 64-bit size, the payload, and padding.
 constexpr std::size_t kFrameHeaderSize = sizeof(Sha256Digest) + sizeof(std::uint64_t);
@@ -89,7 +90,7 @@ Expected<JournalCopy> read_copy(File& file, const std::string& name) {
   std::optional<std::uint64_t> generation;
   for (std::uint64_t offset = 0; const auto payload = read_frame(file, offset);) {
     if (payload->generation != generation.value_or(payload->generation)) break;
-    if (payload->format_version != kFormatVersion) {
+    if (payload->format_version < kMinFormatVersion || payload->format_version > kFormatVersion) {
       return make_error(ErrorCause::kInvalidArgument,
                         "the state file {} has format_version={}; this release reads {}", name,
                         payload->format_version, kFormatVersion);

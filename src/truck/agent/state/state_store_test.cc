@@ -155,10 +155,5 @@ TEST_F(StateStoreTest, AgeOfAFileDated1970CountsRunTimeAndKnownDowntime) {
   EXPECT_EQ(compute_age(kToday + 86'401, 8h), 26h);
 }
 
-TEST_F(StateStoreTest, RecordOfAnOlderReleaseGainsItsFirstModificationTime) {
-  store_->edit_record(1) = {.number = 1, .name = "log", .stat = {.modification_time_ns = 7}};
-  EXPECT_EQ(InstanceTable(*store_).get_record(1).first_modification_time_ns, 7);
-}
-
 }  // namespace
 }  // namespace haul::agent

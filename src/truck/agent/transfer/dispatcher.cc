@@ -4,6 +4,8 @@
 
 #include <algorithm>
 
+#include "truck/agent/state/backup_path.h"
+
 namespace haul::agent {
 namespace {
 
@@ -14,7 +16,6 @@ constexpr std::uint64_t kMaxUnsentBytes = 16 * kMebibyte;
 constexpr std::size_t kMaxActiveCount = upload::kMaxOpenUploadCount;
 constexpr std::size_t kMaxBulkCount = 2;
 constexpr std::size_t kMaxIdleCount = 256;
-constexpr std::size_t kMaxFollowedCount = 1024;
 // A failing client tries one file in this time.
 constexpr Duration kProbeInterval = 5s;
 // How long a finished file waits for an earlier one of its name that is open, held or failing, or
@@ -43,10 +44,7 @@ bool Dispatcher::QueueLoad::has_room(bool is_bulk) const {
 TimePoint Dispatcher::update_transfers() {
   deadline_ = kNever;
   if (updates_all_ && has_scanned_spool_) supersede_stalled_instances();
-  // An update reads the other transfers, and std::erase_if would leave null pointers among them.
-  for (auto transfer = followed_transfers_.begin(); transfer != followed_transfers_.end();) {
-    transfer = update_transfer(**transfer) ? followed_transfers_.erase(transfer) : transfer + 1;
-  }
+  std::erase_if(log_transfers_, [this](auto& transfer) { return update_transfer(*transfer); });
   std::erase_if(transfers_, [this](auto& entry) { return update_transfer(*entry.second); });
   updates_all_ = false;
   backlog_.expire_timers(context_.now);
@@ -132,7 +130,7 @@ void Dispatcher::take_files(QueueKey key, QueueLoad load) {
     }
     // A new file is the least likely to share a cause with the old ones that have failed.
     const auto [path, file] = backlog_.take_file(key, /*takes_newest=*/policy_client.is_failing());
-    if (file.rule->follows && !file.is_temporary && follow_file(path, file)) continue;
+    if (file.rule->follows && offer_file(path, file)) continue;
     auto& transfer = transfers_[path] = std::make_unique<Transfer>(context_, observer_, path, file);
     transfer->request_update();
     load.add_transfer(*transfer);
@@ -140,58 +138,46 @@ void Dispatcher::take_files(QueueKey key, QueueLoad load) {
 }
 
 bool Dispatcher::route_observation(const std::string& path, const std::optional<FileStat>& stat) {
-  const auto has_file = [&](const FollowedTransfer& transfer) {
-    return stat && !transfer.get_outcome() && is_same_file(*stat, transfer.get_file().stat);
-  };
-  // Each hard link may have a transfer.
-  const bool has_owner = std::ranges::any_of(followed_transfers_, [&](const auto& transfer) {
-    return has_file(*transfer) && transfer->get_path() == path;
-  });
-  bool is_routed = false;
-  for (const auto& transfer : followed_transfers_) {
-    const bool is_link = transfer->has_link(path);
-    const bool is_concerned =
-        transfer->get_path() == path || is_link || (has_file(*transfer) && !has_owner);
-    if (transfer->get_outcome() || !is_concerned) continue;
-    is_routed |= has_file(*transfer) && !is_link;
-    transfer->handle_observation(path, stat);
-  }
+  const bool is_routed = captures_.route_observation(path, stat);
   const auto entry = transfers_.find(path);
   if (entry == transfers_.end()) return is_routed;
   entry->second->handle_observation(path, stat);
   return true;
 }
 
-bool Dispatcher::follow_file(const std::string& path, const QueuedFile& file) {
-  if (followed_transfers_.size() >= kMaxFollowedCount) return false;
-  followed_transfers_.push_back(std::make_unique<FollowedTransfer>(
-      context_, observer_, path, file, has_scanned_spool_, followed_transfers_));
-  followed_transfers_.back()->request_update();
-  return true;
-}
-
-void Dispatcher::resume_log(const OpenLog& log, const QueuedFile& file) {
-  if (follow_file(log.path, file)) followed_transfers_.back()->resume_log(log);
-}
-
-void Dispatcher::cancel_transfer(const Transfer& transfer) {
-  if (transfer.is_followed()) {
-    std::erase_if(followed_transfers_, [&](const auto& other) { return other.get() == &transfer; });
-  } else {
-    transfers_.erase(transfers_.find(transfer.get_path()));
+bool Dispatcher::offer_file(const std::string& path, const QueuedFile& file) {
+  InstanceTable& instances = context_.instances;
+  if (instances.is_saved(path, file.stat)) return false;
+  const std::optional<std::uint64_t> number = instances.find_record(path, file.stat);
+  std::string log_name;
+  if (number && instances.get_record(*number).is_followed) {
+    log_name = instances.get_record(*number).name;
+  } else if (file.rule->follows && !file.is_temporary && !has_backup_suffix(path)) {
+    log_name = path;
   }
+  return captures_.offer_file(path, file, file.is_held() ? "" : log_name);
+}
+
+Transfer& Dispatcher::add_log_transfer(Generation& generation, const QueuedFile& file) {
+  Transfer& transfer = *log_transfers_.emplace_back(
+      std::make_unique<LogTransfer>(context_, observer_, captures_, generation, file));
+  transfer.request_update();
+  return transfer;
+}
+
+void Dispatcher::cancel_transfer(Transfer& transfer) {
+  transfer.discard_file();
+  if (std::erase_if(log_transfers_, [&](const auto& other) { return other.get() == &transfer; }) ==
+      0)
+    transfers_.erase(transfers_.find(transfer.get_path()));
 }
 
 std::vector<Transfer*> Dispatcher::list_transfers() const {
   std::vector<Transfer*> transfers;
   transfers.reserve(get_transfer_count());
-  for (const auto& transfer : followed_transfers_) transfers.push_back(transfer.get());
+  for (const auto& transfer : log_transfers_) transfers.push_back(transfer.get());
   for (const auto& [path, transfer] : transfers_) transfers.push_back(transfer.get());
   return transfers;
-}
-
-bool Dispatcher::has_unidentified_file() const {
-  return std::ranges::any_of(followed_transfers_, &FollowedTransfer::is_unidentified);
 }
 
 }  // namespace haul::agent

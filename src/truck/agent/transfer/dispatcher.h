@@ -2,7 +2,7 @@
 #pragma once
 
 #include "truck/agent/links/policy_client_set.h"
-#include "truck/agent/transfer/followed_transfer.h"
+#include "truck/agent/transfer/log_transfer.h"
 
 namespace haul::agent {
 
@@ -12,9 +12,10 @@ class Dispatcher {
   using EndHandler = std::function<void(const std::string& path, const FileStat& stat)>;
 
   // `end_handler` receives the file of each transfer that has ended.
-  Dispatcher(SpoolContext& context, Backlog& backlog, PolicyClientSet& policy_clients,
-             TransferObserver& observer, EndHandler end_handler)
+  Dispatcher(SpoolContext& context, CaptureTable& captures, Backlog& backlog,
+             PolicyClientSet& policy_clients, TransferObserver& observer, EndHandler end_handler)
       : context_(context),
+        captures_(captures),
         backlog_(backlog),
         policy_clients_(policy_clients),
         observer_(observer),
@@ -26,17 +27,17 @@ class Dispatcher {
   void request_full_update() { updates_all_ = true; }
   // Returns true if a transfer is responsible for the file at `path`.
   bool route_observation(const std::string& path, const std::optional<FileStat>& stat);
-  // Returns false if too many files are followed.
-  bool follow_file(const std::string& path, const QueuedFile& file);
-  void resume_log(const OpenLog& log, const QueuedFile& file);
-  void cancel_transfer(const Transfer& transfer);
+  // Returns true if the file is now followed, or may continue a followed log.
+  bool offer_file(const std::string& path, const QueuedFile& file);
+  Transfer& add_log_transfer(Generation& generation, const QueuedFile& file);
+  // It gives up the unsaved file, and reports no end.
+  void cancel_transfer(Transfer& transfer);
   void handle_scan_end() { has_scanned_spool_ = true; }
 
   [[nodiscard]] std::vector<Transfer*> list_transfers() const;
   [[nodiscard]] std::size_t get_transfer_count() const {
-    return transfers_.size() + followed_transfers_.size();
+    return transfers_.size() + log_transfers_.size();
   }
-  [[nodiscard]] bool has_unidentified_file() const;
 
  private:
   struct QueueLoad {
@@ -56,6 +57,7 @@ class Dispatcher {
   [[nodiscard]] bool is_paused() const { return context_.store.get_state().truck.is_paused; }
 
   SpoolContext& context_;
+  CaptureTable& captures_;
   Backlog& backlog_;
   PolicyClientSet& policy_clients_;
   TransferObserver& observer_;
@@ -67,7 +69,7 @@ class Dispatcher {
   std::map<std::uint64_t, TimePoint> wait_start_times_;
   std::map<const PolicyClient*, TimePoint> next_probe_times_;   // Of failing clients.
   std::map<std::string, std::unique_ptr<Transfer>> transfers_;  // By path.
-  std::vector<std::unique_ptr<FollowedTransfer>> followed_transfers_;
+  std::list<std::unique_ptr<LogTransfer>> log_transfers_;
 };
 
 }  // namespace haul::agent

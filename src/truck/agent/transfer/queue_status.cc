@@ -40,9 +40,16 @@ AgentStatus describe_queues(const SpoolContext& context, const Backlog& backlog,
   for (const Transfer* transfer : transfers) {
     if (transfer->is_saved() || transfer->get_outcome()) continue;
     const QueuedFile& file = transfer->get_file();
+    if (transfer->is_held()) {
+      ++status.on_request_file_count;
+      continue;
+    }
     ClassStatus& entry = classes[file.get_class(context.now)];
+    const Generation* log = transfer->get_generation();
+    const std::uint64_t size = log != nullptr ? log->get_header().stat.size : file.stat.size;
+    const std::uint64_t uncommitted_bytes = size - std::min(size, transfer->get_committed_bytes());
     ++status.backlog_file_count;
-    status.backlog_bytes += file.stat.size;
+    status.backlog_bytes += log != nullptr ? uncommitted_bytes : size;
     entry.committed_bytes += transfer->get_committed_bytes();
     if (transfer->is_backing_off()) {
       ++status.failed_file_count;
@@ -50,8 +57,7 @@ AgentStatus describe_queues(const SpoolContext& context, const Backlog& backlog,
       ++status.settling_file_count;
     } else {
       ++entry.file_count;
-      status.pending_bytes +=
-          file.stat.size - std::min(file.stat.size, transfer->get_committed_bytes());
+      status.pending_bytes += uncommitted_bytes;
     }
   }
   std::uint8_t sending_priority = 0;

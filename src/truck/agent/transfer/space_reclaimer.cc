@@ -63,42 +63,40 @@ bool SpaceReclaimer::is_expendable(const std::string& name, const std::string& p
 
 auto SpaceReclaimer::list_oldest_files() const -> std::map<CandidateKey, Candidate> {
   std::map<CandidateKey, Candidate> files;
-  const auto add_candidate = [&](const std::string& path, const QueuedFile& file,
-                                 const Transfer* transfer) {
-    if (!file.rule->is_expendable || file.is_requested || file.stat.device != space_.device ||
+  const auto add_candidate = [&](const std::string& name, const std::string& path,
+                                 const QueuedFile& file, const FileStat& stat, Transfer* transfer) {
+    if (!file.rule->is_expendable || file.is_requested || stat.device != space_.device ||
         skipped_paths_.contains(path)) {
       return;
     }
-    CandidateKey key{file.stat.modification_time_ns, path, file.stat.inode};
+    CandidateKey key{stat.modification_time_ns, path, stat.inode};
     if (files.size() == kMaxRemovalCount && key > files.rbegin()->first) return;
     const std::optional<std::uint64_t> number =
-        transfer != nullptr && transfer->has_record()
-            ? transfer->get_record_number()
-            : context_.instances.find_record(path, file.stat);
-    const FileRecord* record = number ? &context_.instances.get_record(*number) : nullptr;
-    // Unlike a deleted log, a truncated one was at its name when it got its backup.
-    const std::string log_path =
-        path.ends_with(kTruncatedLogSuffix) ? remove_backup_affixes(path) : path;
-    const std::string& rule_path = record != nullptr ? record->get_rule_path(log_path) : log_path;
-    if (!is_expendable(record != nullptr ? record->get_rule_name() : log_path, rule_path) ||
-        (record != nullptr && !record->former_name.empty() &&
-         !is_expendable(record->former_name, rule_path))) {
+        transfer == nullptr ? context_.instances.find_record(path, stat) : std::nullopt;
+    if (!is_expendable(
+            number ? context_.instances.get_record(*number).name : remove_backup_affixes(name),
+            remove_backup_affixes(path)))
       return;
-    }
-    files[std::move(key)] = {path, file.stat, transfer};
+    files[std::move(key)] = {path, stat, transfer};
     if (files.size() > kMaxRemovalCount) files.erase(std::prev(files.end()));
   };
   for (const auto& [path, entry] : backlog_.get_entries()) {
     const bool is_finished =
         entry.state != FileState::kSettling && entry.state != FileState::kTemporary &&
         (entry.state != FileState::kHeld || context_.now >= compute_ready_time(entry.file));
-    if (is_finished) add_candidate(path, entry.file, nullptr);
+    if (is_finished) add_candidate(path, path, entry.file, entry.file.stat, nullptr);
   }
-  for (const Transfer* transfer : dispatcher_.list_transfers()) {
-    // An unidentified file may be the copy of a log that is not expendable.
-    if (transfer->is_finished() && !transfer->is_saved() && !transfer->is_unidentified() &&
-        !transfer->get_outcome()) {
-      add_candidate(transfer->get_path(), transfer->get_file(), transfer);
+  for (Transfer* transfer : dispatcher_.list_transfers()) {
+    if (transfer->is_saved() || transfer->get_outcome()) continue;
+    const QueuedFile& file = transfer->get_file();
+    const Generation* log = transfer->get_generation();
+    if (log == nullptr && transfer->is_finished()) {
+      add_candidate(transfer->get_name(), transfer->get_path(), file, file.stat, transfer);
+    } else if (log != nullptr && log->reader && log->is_finished()) {
+      const CaptureHeader& header = log->get_header();
+      FileStat stat = log->state.source ? log->state.version.stat : header.stat;
+      if (!log->state.source) stat.device = space_.device;
+      add_candidate(header.name, header.path, file, stat, transfer);
     }
   }
   return files;
@@ -150,12 +148,8 @@ void SpaceReclaimer::drop_file(const Candidate& file) {
     backlog_.erase_file(path);
   } else {
     const bool is_unlinked = !file.transfer->is_in_spool();
-    const std::optional<std::uint64_t> number = file.transfer->get_record_number();
     dispatcher_.cancel_transfer(*file.transfer);
-    if (is_unlinked) {
-      if (number) context_.remover.retire_record(*number);
-      return record_drop(path, size);
-    }
+    if (is_unlinked) return record_drop(path, size);
   }
   removals_[path] = context_.remover.remove_file(
       {.path = path, .version = {file.stat}}, [this, path, size](const Expected<bool>& result) {

@@ -21,7 +21,7 @@ class SpaceReclaimer {
   struct Candidate {
     std::string path;
     FileStat stat;
-    const Transfer* transfer = nullptr;  // Valid until the dispatcher next changes.
+    Transfer* transfer = nullptr;  // Valid until the dispatcher next changes.
   };
   // By modification time, path and inode.
   using CandidateKey = std::tuple<std::int64_t, std::string, std::uint64_t>;

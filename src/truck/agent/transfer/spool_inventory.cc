@@ -45,21 +45,29 @@ SpoolFileView make_view(const std::string& path, const Backlog::Entry& entry,
   return view;
 }
 
+bool is_gap_record(const Transfer& transfer) {
+  return transfer.get_generation() != nullptr && !transfer.get_generation()->reader;
+}
+
 // Only a size that was read after `request_time` covers the lines before a request.
 SpoolFileView make_view(const Transfer& transfer, TimePoint request_time = {}) {
   FileStatus status = transfer.is_finished() ? FileStatus::kUploading : FileStatus::kOpen;
-  const bool is_log = transfer.is_followed() && transfer.has_record();
-  if (is_log && transfer.is_idle() &&
-      transfer.get_committed_bytes() >= transfer.get_file().stat.size)
+  const Generation* log = transfer.get_generation();
+  if (log != nullptr && transfer.is_idle() &&
+      transfer.get_committed_bytes() >= log->get_header().stat.size)
     status = FileStatus::kCaughtUp;
   SpoolFileView view = make_view(transfer.get_path(), transfer.get_name(), transfer.get_file(),
                                  transfer.is_backing_off() ? FileStatus::kFailed : status);
-  if (transfer.is_followed())
-    view.log_number = is_log ? transfer.get_record_number() : transfer.find_record();
-  const bool is_rotated = !transfer.is_in_spool() || view.path != view.name;
-  const bool completes_soon =
-      !transfer.is_idle() && (transfer.is_finished() || (transfer.is_closed() && is_rotated));
-  if (is_log && !completes_soon && transfer.get_inspection_time() > request_time)
+  if (log == nullptr) return view;
+  view.log_number = transfer.get_record_number();
+  view.size = log->get_header().stat.size;
+  view.modification_time_ns = log->get_header().stat.modification_time_ns;
+  view.birth_time_ns = log->get_header().creation_time_ns;
+  const bool completes_soon = !transfer.is_idle() && (transfer.is_finished() ||
+                                                      (transfer.is_closed() && log->is_rotated()));
+  const bool is_size_current = log->read_time > request_time && !log->is_opening &&
+                               !log->state.is_behind && !log->state.error && log->state.source;
+  if (!completes_soon && is_size_current && !log->get_header().is_updated)
     view.confirmed_size = transfer.get_confirmed_bytes();
   return view;
 }
@@ -87,15 +95,18 @@ bool SpoolInventory::is_requested(const std::string& path, const QueuedFile& fil
 }
 
 void SpoolInventory::handle_saved_file(const Transfer& transfer) {
-  if (!context_.requests.record_saved_file(make_view(transfer), read_clocks())) return;
+  if (is_gap_record(transfer) ||
+      !context_.requests.record_saved_file(make_view(transfer), read_clocks()))
+    return;
   // In the same write as the file's completion.
   context_.store.set_requests(context_.requests.get_state());
 }
 
-void SpoolInventory::handle_truncation(std::uint64_t number, const FileStat& stat,
-                                       TimePoint intact_time) {
-  context_.requests.record_truncation(number, {stat.inode, stat.birth_time_ns},
-                                      intact_time > request_time_);
+// A gap record follows its log.
+void SpoolInventory::apply_requests(Transfer& transfer) const {
+  if (is_gap_record(transfer)) return;
+  transfer.set_requested(context_.requests.has_open_request() &&
+                         context_.requests.is_requested(make_view(transfer), read_clocks()));
 }
 
 void SpoolInventory::update(TimePoint scan_start_time,
@@ -106,20 +117,12 @@ void SpoolInventory::update(TimePoint scan_start_time,
   summary_ = control::summarize_spool(walker);
   if (!context_.requests.has_open_request()) return;
   const control::Clocks clocks = read_clocks();
-  // A copy turns out to continue a requested log only after its observation, and a truncation
-  // starts a log that is not requested.
-  bool has_changed_log = false;
-  visit_files([&](const SpoolFileView& file) {
-    has_changed_log |=
-        file.log_number && file.is_requested != context_.requests.is_requested(file, clocks);
-  });
-  if (has_changed_log) apply_requests();
-  std::set<std::uint64_t> truncated_logs;
-  for (const auto& [number, record] : context_.store.get_state().records) {
-    if (record.is_truncated) truncated_logs.insert(number);
+  // The dates of a log change as it grows.
+  for (Transfer* transfer : dispatcher_.list_transfers()) {
+    if (transfer->get_generation() != nullptr) apply_requests(*transfer);
   }
   if (context_.requests.update_progress(walker, scan_start_time >= request_time_, clocks,
-                                        unread_directories, truncated_logs))
+                                        unread_directories))
     apply_requests();
 }
 
@@ -138,9 +141,7 @@ void SpoolInventory::apply_requests() {
       state = FileState::kRetained;
     backlog_.put_file(path, file, state, is_due ? compute_ready_time(file) : entry.timer);
   }
-  for (Transfer* transfer : dispatcher_.list_transfers()) {
-    transfer->set_requested(context_.requests.is_requested(make_view(*transfer), clocks));
-  }
+  for (Transfer* transfer : dispatcher_.list_transfers()) apply_requests(*transfer);
 }
 
 void SpoolInventory::visit_files(const control::FileVisitor& visitor) const {
@@ -153,7 +154,9 @@ void SpoolInventory::visit_files(const control::FileVisitor& visitor) const {
     if (!is_counted(path, entry.file)) visitor(make_view(path, entry, context_));
   }
   for (const Transfer* transfer : dispatcher_.list_transfers()) {
-    if (transfer->is_saved() || is_counted(transfer->get_path(), transfer->get_file())) continue;
+    if (transfer->is_saved() || is_gap_record(*transfer) ||
+        is_counted(transfer->get_path(), transfer->get_file()))
+      continue;
     // One that has ended without returning to the backlog is gone, or will be observed again.
     if (!transfer->get_outcome() || transfer->get_outcome()->state)
       visitor(make_view(*transfer, request_time_));

@@ -16,9 +16,8 @@ class SpoolInventory {
   // The caller then requests a scan, since a request ends only after one.
   Expected<> set_requests(const upload::TruckDocument& document);
   [[nodiscard]] bool is_requested(const std::string& path, const QueuedFile& file) const;
+  void apply_requests(Transfer& transfer) const;
   void handle_saved_file(const Transfer& transfer);
-  // See TransferObserver.
-  void handle_truncation(std::uint64_t number, const FileStat& stat, TimePoint intact_time);
   // `scan_start_time` is that of the last finished scan. Visits the files at a bounded rate.
   void update(TimePoint scan_start_time,
               const std::vector<control::UnreadDirectory>& unread_directories);

@@ -11,8 +11,6 @@ namespace {
 // A close is normally reported at once; this covers a missing notification.
 constexpr Duration kWriterPollInterval = 2s;
 constexpr std::uint8_t kMaxFailureCount = 16;
-// The descriptor of a log may have become stale.
-constexpr std::uint8_t kReopenFailureCount = 4;
 constexpr Duration kMaxExtendedSettleTime = 1min;
 constexpr unsigned kMaxForeignVersionCount = 3;
 constexpr unsigned kMaxRemovalAttemptCount = 8;
@@ -56,10 +54,8 @@ void Transfer::update(PolicyClient* policy_client) {
   const bool may_inspect = !monitor_.is_inspecting() && phase_ != Phase::kRemoving;
   if (may_inspect && (now >= inspection_time_ || (source_ && source_->needs_condition()))) {
     inspection_time_ = kNever;
-    monitor_.inspect_file(select_inspection_options(), [this, now](const Expected<>& result) {
-      last_inspection_time_ = now;
-      if (!outcome_) handle_inspection(result);
-    });
+    inspect_file();
+    if (outcome_) return;
   }
   deadline_ = may_inspect ? inspection_time_ : kNever;
   for (const TimePoint time : {retry_time_, file_.deadline}) {
@@ -69,7 +65,7 @@ void Transfer::update(PolicyClient* policy_client) {
 
 void Transfer::check_order() {
   const FileRecord& record = get_record();
-  if (has_confirmed_content() && monitor_.get_inspection().path == record.name) {
+  if (source_ && source_->is_ready() && monitor_.get_inspection().path == record.name) {
     context_.instances.confirm_order(record.number);
   } else if (record.is_superseded && !record.ordinal.is_assigned()) {
     replace_superseded_record();
@@ -81,13 +77,6 @@ void Transfer::replace_superseded_record() {
   const std::uint64_t number = get_record().number;
   finish({});
   context_.instances.erase_record(number);
-}
-
-std::optional<OpenLog> Transfer::make_open_log() const {
-  if (!get_open_file() || outcome_ || is_saved() || (!is_followed() && is_in_spool()))
-    return std::nullopt;
-  return OpenLog{get_open_file(), file_.stat,     get_name(), get_path(),
-                 is_in_spool(),   record_number_, {},         committed_offset_};
 }
 
 bool Transfer::waits_for_predecessor() const {
@@ -114,8 +103,6 @@ void Transfer::handle_observation(const std::string& path, const std::optional<F
 void Transfer::set_requested(bool is_requested) {
   if (std::exchange(file_.is_requested, is_requested) == is_requested || outcome_) return;
   if (is_held() && is_in_spool()) return finish({FileState::kHeld, kNever});
-  // It shows what the log had at the request, which a truncation may soon replace.
-  if (is_requested && is_followed()) schedule_inspection(context_.now + 1ms);
   stop_upload();
   request_update();
 }
@@ -144,9 +131,10 @@ std::uint64_t Transfer::get_unsent_bytes() const {
   return file_.stat.size - std::min(file_.stat.size, source_ ? source_->get_read_offset() : 0);
 }
 
-InspectionOptions Transfer::select_inspection_options() const {
+void Transfer::inspect_file() {
   const std::optional<std::uint64_t> number = has_record() ? std::nullopt : find_record();
-  return {.checks_removal = number && context_.instances.get_record(*number).is_complete};
+  monitor_.inspect_file(number && context_.instances.get_record(*number).is_complete,
+                        std::bind_front(&Transfer::complete_inspection, this, context_.now));
 }
 
 // Each change after the settle time wastes a pass over the file or an upload, so the time doubles.
@@ -171,8 +159,7 @@ bool Transfer::admit_file() {
     finish({FileState::kSettling, get_finish_time()});
   } else if (!has_record()) {
     const std::optional<std::uint64_t> number = find_record();
-    number ? claim_record(*number)
-           : initialize_record(context_.instances.create_record(get_path()));
+    number ? resume_record(*number) : start_record();
     // It has returned from quarantine, and another file had its name.
     if (number && !get_record().is_followed && get_record().name != get_path())
       context_.instances.mark_superseded(*number);
@@ -180,11 +167,13 @@ bool Transfer::admit_file() {
   return !outcome_ && (source_ || is_finished());
 }
 
-void Transfer::handle_inspection(const Expected<>& result) {
+void Transfer::complete_inspection(TimePoint start_time, const Expected<>& result) {
+  if (outcome_) return;
+  last_inspection_time_ = start_time;
   request_update();
   if (!result) {
-    if (result.error().cause == ErrorCause::kNotFound) return handle_missing_file();
-    return was_removed_ ? forget_file() : fail(result.error());
+    const bool is_gone = was_removed_ || result.error().cause == ErrorCause::kNotFound;
+    return is_gone ? forget_file() : fail(result.error());
   }
   const Inspection& inspection = monitor_.get_inspection();
   if (was_removed_ && phase_ == Phase::kSaved && inspection.is_closed &&
@@ -238,12 +227,12 @@ std::optional<std::uint64_t> Transfer::find_record() const {
   return context_.instances.find_record(get_path(), file_.stat);
 }
 
-void Transfer::initialize_record(std::uint64_t number) {
+void Transfer::start_record() {
   InstanceTable& instances = context_.instances;
-  FileRecord& new_record = context_.store.edit_record(number);
-  new_record.stat = make_persistent_stat(file_.stat, monitor_.get_file()->get_traits());
-  new_record.first_modification_time_ns = file_.stat.modification_time_ns;
-  claim_record(number);
+  const std::uint64_t number = instances.create_record(get_path());
+  context_.store.edit_record(number).stat =
+      make_persistent_stat(file_.stat, monitor_.get_file()->get_traits());
+  resume_record(number);
   for (const std::uint64_t earlier : instances.list_unclaimed_predecessors(number)) {
     // The file has replaced that one. Only a scan can tell whether a followed file has moved.
     const FileRecord& record = instances.get_record(earlier);
@@ -252,10 +241,14 @@ void Transfer::initialize_record(std::uint64_t number) {
 }
 
 void Transfer::claim_record(std::uint64_t number) {
-  InstanceTable& instances = context_.instances;
-  instances.claim_record(number, [this] { request_update(); });
-  instances.set_path(number, get_path());
+  context_.instances.claim_record(number, [this] { request_update(); });
   record_number_ = number;
+}
+
+void Transfer::resume_record(std::uint64_t number) {
+  InstanceTable& instances = context_.instances;
+  claim_record(number);
+  instances.set_path(number, get_path());
   const FileRecord& record = get_record();
   const FileStat stat = make_persistent_stat(file_.stat, monitor_.get_file()->get_traits());
   if (record.seal && record.stat == stat) return;
@@ -289,19 +282,15 @@ void Transfer::restart_version() {
   context_.instances.reset_record(record_number_.value());
 }
 
-void Transfer::handle_rewrite() {
-  ++late_change_count_;
-  restart_version();
-}
-
 void Transfer::handle_source_failure() {
   const auto [kind, error] = source_->get_failure().value();
   spdlog::debug("{}", error.message);
   switch (kind) {
     case SourceFailure::Kind::kUnreadable:
-      return fail(error);
+      return handle_read_error(error);
     case SourceFailure::Kind::kRewritten:
-      return handle_rewrite();
+      ++late_change_count_;
+      return restart_version();
     case SourceFailure::Kind::kForeignPrefix:
       return handle_foreign_version(error);
     case SourceFailure::Kind::kUnrecorded:
@@ -352,7 +341,7 @@ void Transfer::handle_final_event(const upload::UploadEvent& event) {
     }
     const bool needs_new_id =
         cause == ErrorCause::kContentMismatch || cause == ErrorCause::kRemoved;
-    return needs_new_id ? handle_foreign_version(event.error) : handle_refusal(event.error);
+    return needs_new_id ? handle_foreign_version(event.error) : fail(event.error);
   }
   HAUL_CHECK(event.seal && event.seal == get_record().seal);
   if (event.ordinal != get_record().ordinal) return;
@@ -370,7 +359,7 @@ void Transfer::handle_final_event(const upload::UploadEvent& event) {
 
 void Transfer::handle_foreign_version(const Error& error) {
   restart_version();
-  if (++foreign_version_count_ >= kMaxForeignVersionCount) return handle_refusal(error);
+  if (++foreign_version_count_ >= kMaxForeignVersionCount) return fail(error);
   spdlog::info("uploading {:?} as a new version: {}", get_record().name, error.message);
 }
 
@@ -379,13 +368,16 @@ void Transfer::start_removal() {
   // The source has not been told of an inspection that did not admit the file.
   const FileVersion& version = source_->get_proven_version();
   if (inspection.version != version) return;
-  if (!inspection.path) return forget_file();
+  inspection.path ? remove_file({*inspection.path, version, monitor_.get_file()}) : forget_file();
+}
+
+void Transfer::remove_file(Removal removal) {
   if (++removal_attempt_count_ > kMaxRemovalAttemptCount) {
     return retain_file(
         {ErrorCause::kFailed, fmt::format("it cannot be checked in {}", kQuarantineDirectoryName)});
   }
   phase_ = Phase::kRemoving;
-  removal_request_ = context_.remover.remove_file({*inspection.path, version, monitor_.get_file()},
+  removal_request_ = context_.remover.remove_file(std::move(removal),
                                                   std::bind_front(&Transfer::handle_removal, this));
 }
 
@@ -400,12 +392,16 @@ void Transfer::handle_removal(const Expected<bool>& result) {
 }
 
 void Transfer::retain_file(const Error& error) {
+  finish({FileState::kRetained, report_retention(error)});
+}
+
+TimePoint Transfer::report_retention(const Error& error) {
   const Error failure{ErrorCause::kFailed, fmt::format("{:?} is saved but stays in the spool: {}",
                                                        get_path(), error.message)};
   if (file_.failure_count == 0) spdlog::error("{}", failure.message);
   observer_.record_error(failure);
   if (is_saved()) context_.instances.mark_superseded(get_record().number);
-  finish({FileState::kRetained, draw_retry_time()});
+  return draw_retry_time();
 }
 
 void Transfer::forget_file() {
@@ -413,6 +409,12 @@ void Transfer::forget_file() {
   finish({});
   if (!number) return;
   was_removed_ ? context_.instances.erase_record(*number) : retire_record(*number);
+}
+
+void Transfer::discard_file() {
+  const std::optional<std::uint64_t> number = record_number_;
+  finish({});
+  if (number && !is_in_spool()) context_.remover.retire_record(*number);
 }
 
 // A saved file may return from quarantine under another path, so its record is left to a scan.
@@ -423,10 +425,8 @@ void Transfer::retire_record(std::uint64_t number) {
 
 void Transfer::fail(const Error& error) {
   const TimePoint time = report_failure(error);
-  // A log may be deleted during the backoff, and a deleted file could not be opened again.
-  const bool keeps_descriptor =
-      is_in_spool() ? is_followed() && get_open_file() && file_.failure_count < kReopenFailureCount
-                    : file_.failure_count < kMaxFailureCount;
+  // A deleted file could not be opened again.
+  const bool keeps_descriptor = !is_in_spool() && file_.failure_count < kMaxFailureCount;
   if (!keeps_descriptor || time == kNever) return finish({FileState::kFailed, time});
   drop_source();
   retry_time_ = inspection_time_ = time;

@@ -14,6 +14,7 @@ AgentFixture::AgentFixture(Duration rtt) {
   start_hosts({upload::make_path(8, rtt)});
   constexpr tls::UnixTime kNow = tls::kSimulatedWallTime.seconds;
   config_ = {.file_system = spool_.file_system,
+             .capture_file_system = spool_.captures,
              .client = client_config_,
              .identity = {.not_before = kNow, .not_after = kNow + 1'000'000}};
 }
@@ -48,6 +49,7 @@ bool AgentFixture::run_agent(Duration timeout, const std::function<bool()>& is_d
     for (const auto& [path, is_directory] : spool_.watcher->read_changes().paths) {
       agent_->handle_change(path, is_directory);
     }
+    for (const std::uint64_t inode : spool_.captures->read_writes()) agent_->handle_write(inode);
     state_disk_.process(now_);
     agent_->process(now_);
     run_until(get_time() + 2ms);

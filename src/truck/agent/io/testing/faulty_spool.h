@@ -77,6 +77,7 @@ class FaultySpool final : public SpoolFileSystem {
     bool release_lease() override { return base_->release_lease(); }
     std::uint64_t count_write_closes() override { return base_->count_write_closes(); }
     Expected<FileUsage> read_usage() override { return base_->read_usage(); }
+    [[nodiscard]] int get_descriptor() const override { return base_->get_descriptor(); }
     Expected<> sync() override {
       faults_->synced_paths.insert(path_);
       return base_->sync();

@@ -47,7 +47,14 @@ class FollowTest : public AgentFixture {
   void expect_versions(const std::vector<std::string>& versions) {
     ASSERT_TRUE(run_agent(10min, [&] { return is_empty(spool_.directory); }));
     EXPECT_EQ(list_complete_versions("engine.log"), versions);
-    EXPECT_THAT(get_ingest().contents, testing::SizeIs(versions.size()));
+    EXPECT_EQ(count_uploads(), versions.size());
+  }
+
+  // Without the gap records.
+  [[nodiscard]] std::size_t count_uploads() const {
+    return std::ranges::count_if(get_ingest().contents, [](const auto& entry) {
+      return !entry.first.name.ends_with(".gap");
+    });
   }
 
   [[nodiscard]] std::filesystem::path get_path(int index) const {

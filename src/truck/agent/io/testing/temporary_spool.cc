@@ -25,6 +25,7 @@ TemporarySpool::TemporarySpool(const std::string& parent_directory) {
   HAUL_CHECK(::mkdtemp(path.data()) != nullptr);
   directory = path;
   file_system = make_posix_spool({directory, {}, watcher, [](FileDescriptor) {}});
+  captures = make_posix_captures(directory, [](FileDescriptor) {});
 }
 
 void TemporarySpool::write_file(const std::string& path, std::string_view content) const {

@@ -1,6 +1,7 @@
 // A real spool in a temporary directory.
 #pragma once
 
+#include "truck/agent/io/posix_captures.h"
 #include "truck/agent/io/posix_spool.h"
 
 namespace haul::agent {
@@ -23,6 +24,7 @@ class TemporarySpool {
   std::filesystem::path directory;
   std::shared_ptr<DirectoryWatcher> watcher = std::make_shared<DirectoryWatcher>();
   std::shared_ptr<SpoolFileSystem> file_system;
+  std::shared_ptr<PosixCaptures> captures;
 };
 
 }  // namespace haul::agent

@@ -1,0 +1,62 @@
+# Capture a followed log, then upload the capture
+
+## Problem
+
+0.2.1 uploaded from the log itself, which another program may destroy at any time. Three kinds of backup and guesses by the first KiB tried to
+make up for that, outside the simulation. Under logrotate 3.21, with five kinds of writer, it lost 30,908 of 574,000 lines and saved 84,500 only
+under another name, without counting logs that were destroyed while it was stopped. Each fix for one writer broke another: by its size and bytes,
+a log that is truncated and regrows equals a file that is rewritten.
+
+## Options
+
+| Option | Result |
+|---|---|
+| More backups and heuristics | 65 violations in the rotation check |
+| rsyslog 8.2302 as the reader | Lost 92,500 of those 574,000 lines, 64% through preallocation |
+| fanotify pre-content events | Delay `ftruncate`, but miss `O_TRUNC`, and need a capability that the service lacks |
+| Reflinks | ext4 has none |
+| **Copy each write at once, and let the kernel report truncations** | A prototype lost 42 lines, each with a gap record |
+
+The report is a token: random bytes in a private mapping of the log's first page. A truncation to size 0 discards that page, and a write does not.
+In the study it reported 3,000 of 3,000 truncations with immediate regrowth and none of 6,000 other operations, on ext4, XFS, Btrfs, tmpfs and overlayfs.
+
+## Design
+
+`src/truck/agent/capture` has every decision, above `SpoolFileSystem` and `CaptureFileSystem`, so the simulation runs it.
+
+- A capture describes itself in a header with three slots. The spool alone thus still decides what is uploaded, also after the loss of the state.
+- `LogReader` copies one generation. `MatchJob` compares a file with all of a generation that has no source, which covers both the start and the
+  copies of `copytruncate`. `CaptureTable` schedules them on a job queue of its own, and outlives a reload.
+- Without space, the generation goes on as a hash of the uncaptured bytes, and the upload reads the log under the token. The same hash identifies its copy.
+- A gap record is derived from its generation's header, so it needs no space, and the Seal waits for it.
+- A request names a record and a size. All code for truncations has left the request table.
+
+## Where it differs from the study
+
+- **No thread of its own.** Jobs that the event loop starts on `IN_MODIFY` keep the decisions in the simulation. With the link up, the rotation
+  check lost 3 of 75,168 lines, all within limit A.
+- **Without a token, not every difference ends the generation.** A recorder that updates its header would start a new copy of the whole file at each
+  write. Only a difference in the last 4 KiB counts as a truncation.
+- **The token is tested for each type of file system when its first log opens,** since a mount below the spool can have another type. The test needs
+  `O_TMPFILE`, so FAT takes the safe path.
+- **A log that a power loss has cut is not sent again.** By the study's rule 6, almost every power loss would have sent the whole log again, since the
+  log loses up to 30 s and its capture does not. If the log still has the bytes that were a minute old, the next generation starts at the cut.
+- **A copy that lacks the last bytes is not padded or uploaded.** It is deleted with the capture that covers it.
+- **Syncs:** see [flash wear](flash-wear.md).
+
+## What failed on the way
+
+The simulation and the tests found these before the first commit:
+
+- A gap record had the inode of its log in its record, so a later generation took the name `engine.log.gap`.
+- After a restored state, a new generation took the record of an earlier one of the same inode, and ranked below its predecessors (3 of 200 seeds).
+- Superseded generations without a source shared the name `engine.log.deleted`, in any order. Each now has its id in the name.
+- A capture that could not be unlinked was uploaded again after a restart, as the latest version. It is now emptied first.
+- A capture that was updated in place, and whose log a power loss had cut, never completed.
+- Without space, the copy of a busy log is nearly always shorter than what the agent has read, so it matched nothing, and lost the protection of its
+  log's rule. This one case still compares only the first 4 KiB. A wrong guess gives the file another name, and loses no byte.
+
+## Cost
+
+The study estimated 1,100 new lines for 2,150 deleted ones. The deletion was as estimated, but the additions are about 3,100 lines: the prototype had no
+durable headers, no journal, no lack of space, no hard links and no order of versions. An unsaved log takes twice its space.

@@ -1,0 +1,188 @@
+#include "truck/agent/capture/capture_file.h"
+
+#include <fmt/format.h>
+
+#include <algorithm>
+
+namespace haul::agent {
+namespace {
+
+constexpr std::size_t kFrameHeaderSize = sizeof(Sha256Digest) + sizeof(std::uint32_t);
+// It fits three paths of the maximum length.
+constexpr std::uint64_t kSlotSize = 16 * kKibibyte;
+constexpr std::uint64_t kSlotCount = 3;
+constexpr std::uint64_t kDataOffset = kSlotCount * kSlotSize;
+// Of each slot, so that a header can be written on a full disk.
+constexpr std::size_t kAllocatedSlotSize = 4 * kKibibyte;
+
+}  // namespace
+
+Buffer encode_frame(Bytes payload) {
+  Buffer frame(kFrameHeaderSize + payload.size());
+  std::ranges::copy(compute_sha256(payload), frame.begin());
+  store_big_endian<std::uint32_t>(&frame[sizeof(Sha256Digest)], payload.size());
+  std::ranges::copy(payload, frame.begin() + kFrameHeaderSize);
+  return frame;
+}
+
+std::optional<Bytes> decode_frame(Bytes bytes) {
+  if (bytes.size() < kFrameHeaderSize) return std::nullopt;
+  const auto size = load_big_endian<std::uint32_t>(&bytes[sizeof(Sha256Digest)]);
+  if (size > bytes.size() - kFrameHeaderSize) return std::nullopt;
+  const Bytes payload = bytes.subspan(kFrameHeaderSize, size);
+  if (!std::ranges::equal(compute_sha256(payload), bytes.first(sizeof(Sha256Digest))))
+    return std::nullopt;
+  return payload;
+}
+
+std::string make_capture_path(std::uint64_t id) {
+  return fmt::format("{}{:016x}", kCaptureDirectory, id);
+}
+
+Expected<std::shared_ptr<WritableFile>> create_private_file(SpoolFileSystem& spool,
+                                                            CaptureFileSystem& captures,
+                                                            const std::string& path) {
+  const Expected<bool> result = spool.create_directory(std::string(kCaptureDirectory));
+  HAUL_TRY(result);
+  return captures.open_file(path, /*creates_file=*/true);
+}
+
+Expected<std::shared_ptr<CaptureFile>> CaptureFile::create_file(
+    const std::shared_ptr<SpoolFileSystem>& spool, CaptureFileSystem& captures,
+    const CaptureHeader& header, const std::string& boot_id) {
+  const std::string path = make_capture_path(header.id);
+  const auto file = create_private_file(*spool, captures, path);
+  HAUL_TRY(file);
+  auto capture = std::make_shared<CaptureFile>();
+  capture->file_ = *file;
+  capture->unsynced_spool_ = spool;
+  capture->slot_.boot_id = boot_id;
+  Expected<> result = capture->resize(0);
+  for (std::uint64_t index = 0; result && index < kSlotCount; ++index)
+    result = (*file)->write(index * kSlotSize, Buffer(kAllocatedSlotSize));
+  if (result) result = capture->write_header(header);
+  if (!result) std::ignore = spool->remove_file(path);
+  HAUL_TRY(result);
+  return capture;
+}
+
+Expected<std::shared_ptr<CaptureFile>> CaptureFile::load_file(
+    std::shared_ptr<WritableFile> file, const std::vector<CaptureAppend>& appends,
+    const std::string& boot_id) {
+  const Expected<FileStat> stat = file->read_stat();
+  HAUL_TRY(stat);
+  Buffer bytes(kDataOffset);
+  HAUL_TRY(file->read(0, bytes));
+  std::optional<Slot> latest;
+  for (std::uint64_t offset = 0; offset < kDataOffset; offset += kSlotSize) {
+    const std::optional<Bytes> payload = decode_frame(Bytes(bytes).subspan(offset, kSlotSize));
+    std::optional<Slot> slot = payload ? decode_tagged<Slot>(*payload) : std::nullopt;
+    if (slot && (!latest || slot->sequence > latest->sequence)) latest = std::move(slot);
+  }
+  if (!latest) return nullptr;
+  auto capture = std::make_shared<CaptureFile>();
+  capture->file_ = std::move(file);
+  capture->slot_ = *latest;
+  ++capture->slot_.sequence;
+  capture->was_superseded_ = latest->is_superseded;
+  capture->has_rebooted_ = latest->boot_id != boot_id;
+  HAUL_TRY(capture->recover_bytes(appends, stat->size - std::min(stat->size, kDataOffset)));
+  capture->slot_.boot_id = boot_id;
+  // A failure leaves the bytes readable, and the next sync() reports it.
+  if (capture->slot_.header != latest->header || latest->synced_size < latest->header.captured_size)
+    std::ignore = capture->sync();
+  return capture;
+}
+
+Expected<> CaptureFile::recover_bytes(const std::vector<CaptureAppend>& appends,
+                                      std::uint64_t file_size) {
+  CaptureHeader& header = slot_.header;
+  std::uint64_t size =
+      std::min(file_size, has_rebooted_ ? slot_.synced_size : header.captured_size);
+  for (const CaptureAppend& append : appends) {
+    if (append.id != header.id || append.offset > size ||
+        append.offset + append.bytes.size() <= size)
+      continue;
+    HAUL_TRY(write_bytes(size, Bytes(append.bytes).subspan(size - append.offset)));
+    size = append.offset + append.bytes.size();
+    if (size >= header.captured_size)
+      header.stat.modification_time_ns = append.modification_time_ns;
+  }
+  // The journal may have bytes whose space the capture has given back.
+  if (header.captured_size < header.stat.size) size = std::min(size, header.captured_size);
+  if (size != header.captured_size) {
+    header.stat.size = header.captured_size = size;
+    header.uncaptured_state = {};
+    header.is_complete = header.has_ended = false;
+  }
+  slot_.synced_size = std::min(slot_.synced_size, size);
+  return size == file_size && !has_rebooted_ ? Expected<>() : resize(size);
+}
+
+Expected<> CaptureFile::read_bytes(std::uint64_t offset, MutableBytes output) {
+  const Expected<std::size_t> size = file_->read(kDataOffset + offset, output);
+  HAUL_TRY(size);
+  if (*size == output.size()) return {};
+  return make_error(ErrorCause::kCancelled, "the capture ends at offset={}", offset + *size);
+}
+
+Expected<> CaptureFile::write_bytes(std::uint64_t offset, Bytes bytes) {
+  return file_->write(kDataOffset + offset, bytes);
+}
+
+Expected<> CaptureFile::resize(std::uint64_t size) { return file_->resize(kDataOffset + size); }
+
+Expected<> CaptureFile::write_header(const CaptureHeader& header) {
+  const std::scoped_lock lock(slot_mutex_);
+  slot_.header = header;
+  slot_.synced_size = std::min(slot_.synced_size, header.captured_size);
+  return write_slot();
+}
+
+// Linux reports a write error once, so the success of a later sync would prove nothing.
+Expected<> CaptureFile::sync() {
+  const std::scoped_lock sync_lock(sync_mutex_);
+  if (std::exchange(has_sync_failed_, true))
+    return make_error(ErrorCause::kIo, "an earlier sync of the capture has failed");
+  const std::uint64_t size = get_header().captured_size;
+  HAUL_TRY(file_->sync());
+  {
+    const std::scoped_lock lock(slot_mutex_);
+    slot_.synced_size = std::min(size, slot_.header.captured_size);
+    HAUL_TRY(write_slot());
+    ++slot_.sequence;
+  }
+  HAUL_TRY(file_->sync());
+  if (unsynced_spool_) {
+    HAUL_TRY(unsynced_spool_->sync_directory(std::string(kCaptureDirectory)));
+    HAUL_TRY(std::exchange(unsynced_spool_, nullptr)->sync_directory(""));
+  }
+  has_sync_failed_ = false;
+  return {};
+}
+
+Expected<> CaptureFile::mark_superseded() {
+  {
+    const std::scoped_lock lock(slot_mutex_);
+    if (std::exchange(slot_.is_superseded, true)) return {};
+  }
+  return sync();
+}
+
+Expected<> CaptureFile::erase_content() {
+  const std::scoped_lock sync_lock(sync_mutex_);
+  has_sync_failed_ = true;
+  HAUL_TRY(file_->resize(0));
+  return file_->sync();
+}
+
+CaptureHeader CaptureFile::get_header() const {
+  const std::scoped_lock lock(slot_mutex_);
+  return slot_.header;
+}
+
+Expected<> CaptureFile::write_slot() {
+  return file_->write(slot_.sequence % kSlotCount * kSlotSize, encode_frame(encode_tagged(slot_)));
+}
+
+}  // namespace haul::agent

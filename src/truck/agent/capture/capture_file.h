@@ -1,0 +1,128 @@
+// The agent's own copy of one generation of a log, with the header that describes it.
+#pragma once
+
+#include <mutex>
+#include <optional>
+
+#include "base/sha256.h"
+#include "base/tagged_codec.h"
+#include "truck/agent/core/capture_file_system.h"
+
+namespace haul::agent {
+
+// Why a log may have had bytes after those of its generation.
+enum class GapCause : std::uint8_t { kNone, kTruncation, kAgentStop, kReboot };
+
+// A generation is the content of a log between its creation or truncation and its end. Fields are
+// only appended; see base/tagged_codec.h.
+struct CaptureHeader {
+  std::uint64_t id = 0;      // Random.
+  std::uint64_t number = 0;  // Ascends in order of appearance.
+  std::string name;          // The path that the log first had.
+  std::string path;          // The last one of the source in the spool.
+  std::string moved_path;    // Absolute; the last one of a source that has left the spool.
+  // The generation as a file. Its change time moves only when earlier bytes are replaced.
+  FileStat stat;
+  // Of the file that continues it: the log, or a copy. Without the fields that a remount changes.
+  std::optional<FileStat> source_stat;
+  std::int64_t creation_time_ns = 0;
+  std::int64_t first_modification_time_ns = 0;
+  // The source's bytes before this offset belong to the generation that a reboot has ended.
+  std::uint64_t start_offset = 0;
+  Sha256State prefix_state;
+  // The bytes from this size on exist only in the source, and have `uncaptured_state`.
+  std::uint64_t captured_size = 0;
+  Sha256State uncaptured_state;
+  std::uint64_t written_back_size = 0;  // So old that the source keeps them in a power loss.
+  bool is_updated = false;              // In place, so it is uploaded only once it is complete.
+  bool is_source_short = false;         // The source has only a prefix of it.
+  bool is_complete = false;             // It has all bytes of its closed source, or has ended.
+  bool has_ended = false;               // No file continues it.
+  GapCause gap_cause = GapCause::kNone;
+  bool is_gap_saved = false;
+  bool has_unknown_order = false;  // It has started after the rotation of its file.
+
+  HAUL_FIELDS(id, number, name, path, moved_path, stat, source_stat, creation_time_ns,
+              first_modification_time_ns, start_offset, prefix_state, captured_size,
+              uncaptured_state, written_back_size, is_updated, is_source_short, is_complete,
+              has_ended, gap_cause, is_gap_saved, has_unknown_order)
+  bool operator==(const CaptureHeader&) const = default;
+};
+
+// Bytes that were appended to the capture `id`.
+struct CaptureAppend {
+  std::uint64_t id = 0;
+  std::uint64_t offset = 0;
+  Buffer bytes;
+  std::int64_t modification_time_ns = 0;
+
+  HAUL_FIELDS(id, offset, bytes, modification_time_ns)
+};
+
+// A frame is the SHA-256 of its payload, the payload's 32-bit size, and the payload.
+Buffer encode_frame(Bytes payload);
+// Empty unless `bytes` start with an intact frame.
+std::optional<Bytes> decode_frame(Bytes bytes);
+
+std::string make_capture_path(std::uint64_t id);
+// Blocks. Creates the directory too.
+Expected<std::shared_ptr<WritableFile>> create_private_file(SpoolFileSystem& spool,
+                                                            CaptureFileSystem& captures,
+                                                            const std::string& path);
+
+// The file has three slots for the header, and then the bytes. Each sync() moves to the next slot,
+// so that a power loss leaves one intact. Thread-safe; the methods block.
+class CaptureFile {
+ public:
+  static Expected<std::shared_ptr<CaptureFile>> create_file(
+      const std::shared_ptr<SpoolFileSystem>& spool, CaptureFileSystem& captures,
+      const CaptureHeader& header, const std::string& boot_id);
+  // After another boot, it keeps only the synced bytes and those of `appends`, which are in order.
+  // Returns null if no header is intact.
+  static Expected<std::shared_ptr<CaptureFile>> load_file(std::shared_ptr<WritableFile> file,
+                                                          const std::vector<CaptureAppend>& appends,
+                                                          const std::string& boot_id);
+
+  Expected<> read_bytes(std::uint64_t offset, MutableBytes output);
+  Expected<> write_bytes(std::uint64_t offset, Bytes bytes);
+  Expected<> resize(std::uint64_t size);
+  // Call it after the write of the bytes that `header` counts.
+  Expected<> write_header(const CaptureHeader& header);
+  // Makes the last header and its bytes durable.
+  Expected<> sync();
+  // A later generation of the name has been saved. Durable on return.
+  Expected<> mark_superseded();
+
+  // Durably empties the file, so that no later run loads it.
+  Expected<> erase_content();
+
+  [[nodiscard]] CaptureHeader get_header() const;
+  // These are constant, as of load_file().
+  [[nodiscard]] bool was_superseded() const { return was_superseded_; }
+  [[nodiscard]] bool has_rebooted() const { return has_rebooted_; }
+
+ private:
+  struct Slot {
+    std::uint64_t sequence = 0;
+    std::uint64_t synced_size = 0;
+    std::string boot_id;
+    bool is_superseded = false;
+    CaptureHeader header;
+
+    HAUL_FIELDS(sequence, synced_size, boot_id, is_superseded, header)
+  };
+
+  Expected<> write_slot();
+  Expected<> recover_bytes(const std::vector<CaptureAppend>& appends, std::uint64_t file_size);
+
+  std::shared_ptr<WritableFile> file_;
+  std::shared_ptr<SpoolFileSystem> unsynced_spool_;  // Until the directory entry is durable.
+  bool was_superseded_ = false;
+  bool has_rebooted_ = false;
+  bool has_sync_failed_ = false;
+  std::mutex sync_mutex_;
+  mutable std::mutex slot_mutex_;
+  Slot slot_;
+};
+
+}  // namespace haul::agent

@@ -1,0 +1,44 @@
+// Makes the appends to all captures durable with one write of a block. A sync of a growing file
+// costs about five times as much, for each log. See journal/flash-wear.md.
+#pragma once
+
+#include <set>
+#include <vector>
+
+#include "truck/agent/capture/capture_file.h"
+
+namespace haul::agent {
+
+struct CaptureSync {
+  std::shared_ptr<CaptureFile> file;
+  std::uint64_t id = 0;
+  // Set if the header and the bytes before this offset are durable, and only an append followed.
+  std::optional<std::uint64_t> append_offset;
+  std::uint64_t size = 0;
+  std::int64_t modification_time_ns = 0;
+};
+
+// A preallocated file of frames, which is reused from its start once the captures are synced. Not
+// thread-safe; the methods block.
+class CaptureJournal {
+ public:
+  // Loads the captures, and removes the files that a crash has left without a header.
+  static Expected<std::vector<std::shared_ptr<CaptureFile>>> load_captures(
+      SpoolFileSystem& spool, CaptureFileSystem& captures, const std::string& boot_id);
+
+  // Returns whether each of `syncs` is durable.
+  std::vector<bool> sync_captures(SpoolFileSystem& spool, CaptureFileSystem& captures,
+                                  const std::vector<CaptureSync>& syncs);
+  // Call it when no capture is left. Removes the journal, the files at `paths` and their directory,
+  // and returns false if a file stays.
+  bool remove_files(SpoolFileSystem& spool, std::vector<std::string> paths);
+
+ private:
+  Expected<> write_frame(SpoolFileSystem& spool, CaptureFileSystem& captures, Buffer frame);
+
+  std::shared_ptr<WritableFile> file_;
+  std::uint64_t end_offset_ = 0;
+  std::set<std::weak_ptr<CaptureFile>, std::owner_less<>> unsynced_captures_;
+};
+
+}  // namespace haul::agent

@@ -1,0 +1,115 @@
+// The generations of all followed logs: it schedules their reads and syncs, and finds their
+// sources.
+#pragma once
+
+#include <list>
+
+#include "truck/agent/capture/capture_journal.h"
+#include "truck/agent/capture/source_matcher.h"
+#include "truck/agent/spool/spool_context.h"
+
+namespace haul::agent {
+
+class CaptureObserver {
+ public:
+  virtual ~CaptureObserver() = default;
+  // In the order of their appearance. `generation` lives until CaptureTable::remove_generation().
+  virtual void handle_generation(Generation& generation) = 0;
+  // The file continues no generation, and is not followed.
+  virtual void handle_ordinary_file(const std::string& path, const FileStat& stat) = 0;
+  virtual void request_observation(const std::string& path) = 0;
+  virtual void request_scan() = 0;
+  virtual void record_error(const Error& error) = 0;
+};
+
+// It outlives a reload. Performs I/O only in jobs, and reads no monotonic clock.
+class CaptureTable final : public Task {
+ public:
+  // The references must outlive the table. `logs` are those of the previous agent of this process.
+  CaptureTable(SpoolContext& context, const AgentEnvironment& environment,
+               std::vector<OpenLog> logs);
+
+  // `observer` gets every generation. It is null while the pipeline is replaced.
+  void set_observer(CaptureObserver* observer);
+  void process(TimePoint now) override;
+  [[nodiscard]] TimePoint get_next_deadline() const override {
+    return std::min(deadline_, queue_.get_next_deadline());
+  }
+
+  // No file may be observed before this is true.
+  [[nodiscard]] bool is_loaded() const { return is_loaded_; }
+  [[nodiscard]] const std::optional<Error>& get_load_error() const { return load_error_; }
+  // Returns true if the file at `path` belongs to a generation, or may do so.
+  bool route_observation(const std::string& path, const std::optional<FileStat>& stat);
+  // For any other file; `log_name` is as in SourceCandidate. Returns true if it takes the file.
+  bool offer_file(const std::string& path, const QueuedFile& file, const std::string& log_name);
+  void handle_write(std::uint64_t inode);
+  void handle_scan_end();
+
+  // The generation's change handler runs after a poll that starts after this call.
+  void request_poll(Generation& generation);
+  // `completion` gets whether the capture is durably gone. It may outlive the observer.
+  void remove_generation(Generation& generation, std::function<void(bool)> completion);
+
+  // Reads and syncs each log once more, and starts no other work.
+  void prepare_stop();
+  // No file waits for a decision, and no generation for its end or its removal.
+  [[nodiscard]] bool is_settled() const;
+  [[nodiscard]] bool has_candidates() const { return !candidates_.empty(); }
+  [[nodiscard]] bool is_flushed() const;
+  [[nodiscard]] std::vector<OpenLog> list_open_logs() const;
+
+ private:
+  struct LoadResult;
+
+  [[nodiscard]] CaptureSettings make_settings() const;
+  void schedule_update(TimePoint time = {}) { deadline_ = std::min(deadline_, time); }
+  void start_loading();
+  void finish_loading(LoadResult result);
+  Generation& add_generation(GenerationState state, std::string text = {});
+  void start_generation(const SourceCandidate& candidate, std::uint64_t start_offset = 0);
+  void add_gap_record(Generation& generation);
+  [[nodiscard]] bool has_room() const;
+
+  void update_generation(Generation& generation);
+  void run_job(
+      Generation& generation, JobPurpose purpose, std::function<void(LogReader&)> job,
+      std::function<void()> completion = [] {});
+  void read_log(Generation& generation, bool is_poll);
+  void apply_state(Generation& generation, GenerationState state);
+  void handle_poll(Generation& generation);
+  void release_source(Generation& generation);
+  [[nodiscard]] bool may_end_generation(const Generation& generation);
+  void match_candidates();
+  void handle_match(SourceMatch match, std::list<SourceCandidate>::iterator candidate);
+  void sync_captures();
+  void remove_directory();
+
+  SpoolContext& context_;
+  const AgentEnvironment& environment_;
+  std::vector<OpenLog> inherited_logs_;
+  CaptureObserver* observer_ = nullptr;
+  std::list<Generation> generations_;  // Oldest first.
+  std::list<SourceCandidate> candidates_;
+  std::shared_ptr<CaptureJournal> journal_ = std::make_shared<CaptureJournal>();
+  std::vector<std::string> erased_paths_;  // Of empty captures that could not be unlinked.
+  std::uint64_t next_number_ = 1;
+  std::uint64_t volume_id_ = 0;
+  std::uint64_t device_ = 0;
+  std::optional<Error> load_error_;
+  bool is_loading_ = false;
+  bool is_loaded_ = false;
+  bool has_scanned_spool_ = false;
+  bool is_matching_ = false;
+  bool is_syncing_ = false;
+  bool is_stopping_ = false;
+  TimePoint deadline_;
+  TimePoint load_time_;
+  TimePoint cleanup_time_;  // Of the directory, once no generation is left.
+  TimePoint next_match_time_;
+  TimePoint next_sync_time_;
+  JobQueue queue_;  // Of its own, so that neither an upload nor a stop delays a capture.
+  upload::JobScope jobs_{queue_.make_unlimited_executor()};
+};
+
+}  // namespace haul::agent

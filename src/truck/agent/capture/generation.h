@@ -1,0 +1,72 @@
+// One generation of a followed log, as the agent's own thread sees it.
+#pragma once
+
+#include <functional>
+#include <set>
+
+#include "truck/agent/capture/log_reader.h"
+#include "truck/agent/spool/backlog.h"
+
+namespace haul::agent {
+
+// CaptureTable maintains it, and its LogTransfer writes the last group of fields.
+struct Generation {
+  // Null for the gap record of `parent`, which has no capture and no source.
+  std::shared_ptr<LogReader> reader;
+  std::shared_ptr<GenerationFile> file;
+  GenerationState state;  // After the last job.
+  // What may be uploaded: the header as of the last sync. Empty until the first one.
+  std::optional<CaptureHeader> published_header;
+  std::uint64_t durable_size = 0;  // Of the capture.
+  bool is_durable = false;         // The last sync has succeeded.
+  bool is_opening = false;         // Its source has never been open.
+  bool is_busy = false;            // A job uses `reader`.
+  bool is_removed = false;
+  std::function<void()> removal;  // Starts the job that removes the capture.
+  bool was_written = false;
+  // Positive from a request for a poll until the end of a poll that started after it.
+  unsigned pending_poll_count = 0;
+  std::string other_path;
+  std::set<std::string> link_paths;  // Hard links to the source, which are files of their own.
+  std::uint8_t failure_count = 0;    // Of earlier attempts to open the source.
+  Generation* parent = nullptr;
+  Generation* gap_record = nullptr;
+
+  TimePoint read_time;  // The start of the last job that has ended.
+  TimePoint next_poll_time;
+  Duration intact_system_time{};  // The source had its bytes until then, or later.
+  // When the table learned of the last change of the source's version, content and path.
+  TimePoint version_time;
+  TimePoint modification_time;
+  TimePoint path_time;
+  TimePoint link_time = kNever;   // Since when two paths lead to the source.
+  TimePoint error_time = kNever;  // Since when its reads fail.
+  // Its size at `sample_time`, and at the sample before.
+  TimePoint sample_time;
+  std::uint64_t sampled_size = 0;
+  std::uint64_t written_back_size = 0;
+
+  const Rule* rule = nullptr;                  // Null without a LogTransfer.
+  std::optional<std::uint64_t> record_number;  // For the transfer after a reload.
+  bool is_requested = false;
+  bool is_gap_saved = false;
+  std::function<void()> change_handler;
+
+  [[nodiscard]] const CaptureHeader& get_header() const { return state.header; }
+  [[nodiscard]] bool is_rotated() const {
+    return (!state.source && !is_opening) || !state.is_in_spool ||
+           state.header.path != state.header.name;
+  }
+  // A file that has not been seen yet may still continue it.
+  [[nodiscard]] bool awaits_source() const {
+    return !state.source && !is_opening && !state.header.has_ended && !is_removed;
+  }
+  // Its bytes are final, unless a writer opens the source again.
+  [[nodiscard]] bool is_finished() const {
+    return published_header && published_header->is_complete && state.header.is_complete &&
+           published_header->stat == state.header.stat &&
+           (state.header.has_ended || state.is_verified);
+  }
+};
+
+}  // namespace haul::agent

@@ -1,0 +1,117 @@
+// Copies one generation of a log into its capture, and decides when that generation ends. See
+// journal/log-capture.md.
+#pragma once
+
+#include "truck/agent/capture/generation_file.h"
+#include "truck/agent/core/file_version.h"
+
+namespace haul::agent {
+
+// What a job needs of the agent's configuration.
+struct CaptureSettings {
+  std::shared_ptr<SpoolFileSystem> spool;
+  std::shared_ptr<CaptureFileSystem> captures;
+  std::string boot_id;
+  std::uint64_t volume_id = 0;  // Of the spool whose captures were loaded.
+  std::uint64_t min_free_bytes = 0;
+  bool detects_writers = true;
+};
+
+struct ReadRequest {
+  bool is_poll = false;  // It also checks the path, and searches further in preallocated zeros.
+  bool was_written = false;
+  bool may_capture = true;
+  bool probes_writers = false;
+  // With `probes_writers`: the source counts as finished if it is closed and has this version.
+  std::optional<FileVersion> settled_version;
+  std::string other_path;  // At which the source was seen.
+  std::uint64_t written_back_size = 0;
+};
+
+struct GenerationState {
+  CaptureHeader header;
+  std::shared_ptr<CaptureFile> capture;  // Null while it cannot be created.
+  std::shared_ptr<SpoolFile> source;     // Null unless a file continues the generation.
+  FileVersion version;                   // Of the source.
+  bool is_in_spool = false;
+  bool is_deleted = false;
+  bool has_link = false;   // ReadRequest::other_path leads to the source too.
+  bool is_closed = false;  // False unless its writers were probed.
+  bool is_behind = false;  // The last job stopped before the end of the source.
+  // The header is complete, and every byte was compared while the source had `version`.
+  bool is_verified = false;
+  std::optional<Error> error;
+  // The former source, if the last job has found that it holds other content.
+  std::shared_ptr<SpoolFile> released_file;
+};
+
+struct Comparison {
+  enum class Kind : std::uint8_t {
+    kDifferent,
+    kPrefix,     // The file has the first bytes of the generation, and then at most zeros.
+    kExtension,  // It starts with all of them.
+    // It has all captured bytes and the first block, but ends among the uncaptured ones.
+    kPartial,
+  };
+
+  Kind kind = Kind::kDifferent;
+  std::uint64_t common_size = 0;
+  LogSource source;
+};
+
+bool is_zero(Bytes bytes);
+
+// The methods block, and run in one job at a time.
+class LogReader {
+ public:
+  // Without a capture in `state`, the first read_log() opens the source unless that is set.
+  LogReader(GenerationState state, std::shared_ptr<GenerationFile> file);
+
+  [[nodiscard]] const GenerationState& get_state() const { return state_; }
+  void read_log(const CaptureSettings& settings, const ReadRequest& request);
+
+  // These three need a generation without a source.
+  Expected<Comparison> compare_file(const CaptureSettings& settings,
+                                    const std::shared_ptr<SpoolFile>& file);
+  // A file that is not `is_original` is a copy, so the log itself may have had further bytes.
+  Expected<> attach_source(const Comparison& comparison, const std::string& path, bool is_original);
+  void end_generation();
+
+  // The source starts another generation, or else it may continue this one later.
+  void release_source();
+  void detach_source();
+  void mark_gap_saved();
+  // Why a generation that was loaded may lack bytes.
+  [[nodiscard]] GapCause get_interruption_cause() const;
+
+ private:
+  Expected<> open_source(const CaptureSettings& settings, const ReadRequest& request);
+  Expected<> find_path(SpoolFileSystem& spool, const std::string& other_path);
+  Expected<> update_content(const CaptureSettings& settings, const ReadRequest& request);
+  // Returns the number of bytes that may still be captured.
+  Expected<std::uint64_t> adapt_to_space(const CaptureSettings& settings, bool may_capture);
+  Expected<std::uint64_t> find_written_size(std::uint64_t source_size, bool searches_far);
+  Expected<> append_bytes(std::uint64_t size, std::uint64_t usable_bytes, bool is_limited);
+  Expected<> check_samples();
+  Expected<> read_samples();
+  // Compares every byte with the source, and leaves `captured_size` bytes in the capture.
+  Expected<> compare_all_bytes(std::uint64_t captured_size);
+  Expected<> patch_bytes(std::uint64_t offset, Bytes bytes);
+  void begin_update();
+  void mark_complete();
+  Expected<> verify_source(const CaptureSettings& settings, std::uint64_t usable_bytes);
+  void store_header();
+
+  GenerationState state_;
+  CaptureHeader& header_ = state_.header;
+  CaptureHeader stored_header_;
+  std::shared_ptr<GenerationFile> file_;
+  LogSource source_;
+  Buffer head_;  // The first and the last bytes of the generation.
+  Buffer tail_;
+  bool is_new_ = false;  // No read_log() has succeeded.
+  bool is_preallocated_ = false;
+  unsigned remaining_backoff_count_ = 0;  // Of polls after a failed write.
+};
+
+}  // namespace haul::agent

@@ -1,0 +1,134 @@
+#include "truck/agent/capture/source_matcher.h"
+
+#include <algorithm>
+
+#include "truck/agent/spool/file_monitor.h"
+#include "truck/agent/state/instance_table.h"
+
+namespace haul::agent {
+namespace {
+
+constexpr std::uint64_t kComparedSize = 4 * kKibibyte;
+
+// Compares the end of the common range. A program that copies a file may set its size first.
+bool resembles_generation(const GenerationState& state, const SourceCandidate& candidate) {
+  const CaptureHeader& header = state.header;
+  const std::uint64_t end_offset =
+      std::min(candidate.stat.size, header.start_offset + header.stat.size);
+  if (end_offset <= header.start_offset) return candidate.stat.size == 0;
+  Buffer bytes(std::min(kComparedSize, end_offset - header.start_offset));
+  Buffer expected(bytes.size());
+  const std::uint64_t offset = end_offset - bytes.size();
+  if (candidate.file->read(offset, bytes) != bytes.size() || is_zero(bytes)) return true;
+  const bool is_read = end_offset - header.start_offset <= header.captured_size
+                           ? !!state.capture->read_bytes(offset - header.start_offset, expected)
+                           : state.source && state.source->read(offset, expected) == bytes.size();
+  return !is_read || bytes == expected;
+}
+
+void open_candidate(const CaptureSettings& settings, SourceMatch& match) {
+  SourceCandidate& candidate = match.candidate;
+  if (!candidate.file) {
+    candidate.file =
+        open_observed_file(*settings.spool, {candidate.path}, candidate.stat).value_or(nullptr);
+  }
+  match.is_missing = !candidate.file;
+  if (match.is_missing) return;
+  match.is_closed = probe_writers(*candidate.file, settings.detects_writers).value_or(true);
+  candidate.stat = candidate.file->read_stat().value_or(candidate.stat);
+}
+
+void match_last_source(const CaptureSettings& settings, const std::shared_ptr<LogReader>& reader,
+                       SourceMatch& match) {
+  const CaptureHeader& header = reader->get_state().header;
+  const auto comparison = reader->compare_file(settings, match.candidate.file);
+  if (!comparison) return;
+  const bool has_lost_tail = header.gap_cause == GapCause::kReboot ||
+                             (header.gap_cause == GapCause::kNone &&
+                              reader->get_interruption_cause() == GapCause::kReboot);
+  const bool is_match =
+      comparison->kind == Comparison::Kind::kExtension ||
+      (comparison->kind == Comparison::Kind::kPrefix && (has_lost_tail || header.is_source_short));
+  if (is_match && reader->attach_source(*comparison, match.candidate.path, /*is_original=*/true)) {
+    match.reader = reader;
+  } else if (has_lost_tail && !header.is_updated && header.written_back_size > 0 &&
+             comparison->common_size >= header.written_back_size) {
+    match.start_offset =
+        std::max(match.start_offset, header.start_offset + comparison->common_size);
+  }
+}
+
+}  // namespace
+
+bool is_last_source(const CaptureHeader& header, const std::string& path, const FileStat& stat) {
+  if (!header.source_stat) return false;
+  const FileStat& source = *header.source_stat;
+  if (source.inode == 0) return path == header.path;
+  // Without a birth time and a byte to compare, any file may have reused the inode number.
+  return source.inode == stat.inode && source.birth_time_ns == stat.birth_time_ns &&
+         (stat.birth_time_ns != 0 || header.stat.size > 0 || path == header.path);
+}
+
+// An older file is an earlier generation, which a rotation has just renamed.
+bool may_be_copy(const CaptureHeader& header, const SourceCandidate& candidate) {
+  const bool is_rotated_copy =
+      is_rotated_path(candidate.path, header.name) && !candidate.is_at_log_name &&
+      candidate.stat.modification_time_ns >= header.first_modification_time_ns;
+  return header.stat.size > 0 && !header.has_ended &&
+         (is_rotated_copy || (candidate.is_recovered && candidate.log_name == header.name));
+}
+
+std::vector<SourceMatch> MatchJob::operator()() const {
+  std::vector<SourceMatch> matches;
+  std::vector<SourceMatch*> open_matches;  // The oldest first.
+  matches.reserve(candidates.size());
+  for (const SourceCandidate& candidate : candidates) {
+    open_candidate(settings, matches.emplace_back(SourceMatch{candidate}));
+    if (!matches.back().is_missing) open_matches.push_back(&matches.back());
+  }
+  std::ranges::stable_sort(open_matches, {}, [](const SourceMatch* match) {
+    return match->candidate.stat.modification_time_ns;
+  });
+  const auto visit_pairs = [&](const auto& ordered_readers, const auto& visitor) {
+    for (const std::shared_ptr<LogReader>& reader : ordered_readers) {
+      for (SourceMatch* match : open_matches) {
+        if (!match->reader && !reader->get_state().source)
+          visitor(reader, reader->get_state().header, *match);
+      }
+    }
+  };
+  // Hard links have one inode, so a file at the recorded path comes first.
+  for (const bool is_at_path : {true, false}) {
+    visit_pairs(std::vector(readers.rbegin(), readers.rend()),
+                [&](const auto& reader, const CaptureHeader& header, SourceMatch& match) {
+                  if ((match.candidate.path == header.path) == is_at_path &&
+                      is_last_source(header, match.candidate.path, match.candidate.stat))
+                    match_last_source(settings, reader, match);
+                });
+  }
+  for (const Comparison::Kind kind :
+       {Comparison::Kind::kExtension, Comparison::Kind::kPrefix, Comparison::Kind::kPartial}) {
+    visit_pairs(readers, [&](const auto& reader, const CaptureHeader& header, SourceMatch& match) {
+      if (!matches_copies || !may_be_copy(header, match.candidate) ||
+          (!match.is_closed && !match.candidate.is_recovered) ||
+          !resembles_generation(reader->get_state(), match.candidate))
+        return;
+      const auto comparison = reader->compare_file(settings, match.candidate.file);
+      if (comparison && comparison->kind == kind &&
+          reader->attach_source(*comparison, match.candidate.path, /*is_original=*/false))
+        match.reader = reader;
+    });
+  }
+  for (SourceMatch* match : open_matches) {
+    const auto is_similar = [&](const GenerationState& state) {
+      return may_be_copy(state.header, match->candidate) &&
+             resembles_generation(state, match->candidate);
+    };
+    match->resembles_generation =
+        !match->reader && (std::ranges::any_of(open_generations, is_similar) ||
+                           std::ranges::any_of(readers, is_similar, &LogReader::get_state));
+  }
+  return matches;
+}
+
+}  // namespace haul::agent

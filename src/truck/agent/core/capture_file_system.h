@@ -1,0 +1,46 @@
+// The further system calls with which the agent captures followed logs. As with SpoolFileSystem,
+// every decision lies above this interface.
+#pragma once
+
+#include <memory>
+#include <string>
+#include <string_view>
+
+#include "truck/agent/core/spool_file_system.h"
+
+namespace haul::agent {
+
+inline constexpr std::string_view kCaptureDirectory = ".haul-captures/";
+
+// A file that only the agent writes. Thread-safe.
+class WritableFile : public upload::ReadableFile {
+ public:
+  virtual Expected<> write(std::uint64_t offset, Bytes bytes) = 0;
+  virtual Expected<> resize(std::uint64_t size) = 0;
+  virtual Expected<> sync() = 0;
+};
+
+// While it exists, writes to its log lead to Agent::handle_write(). Thread-safe.
+class LogWatch {
+ public:
+  virtual ~LogWatch() = default;
+  // False if the file system is not known to report truncations. is_intact() is then always true.
+  [[nodiscard]] virtual bool has_token() const = 0;
+  // Places a token that a truncation to size 0 destroys. Returns false while the log is empty.
+  virtual bool arm_token() = 0;
+  // False once the armed token has been destroyed.
+  virtual bool is_intact() = 0;
+  // The log has only zeros from `offset` to the result, which may exceed its size.
+  virtual std::uint64_t find_data(std::uint64_t offset) = 0;
+};
+
+// Thread-safe; every method blocks. Paths are those of SpoolFileSystem.
+class CaptureFileSystem {
+ public:
+  virtual ~CaptureFileSystem() = default;
+  virtual Expected<std::shared_ptr<WritableFile>> open_file(const std::string& path,
+                                                            bool creates_file) = 0;
+  virtual std::shared_ptr<LogWatch> watch_log(const std::shared_ptr<SpoolFile>& log) = 0;
+};
+
+}  // namespace haul::agent

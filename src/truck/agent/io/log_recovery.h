@@ -1,0 +1,28 @@
+// Carries the logs that have left the spool from one process to the next, and returns to the spool
+// what release 0.2 has left in the state directory.
+#pragma once
+
+#include <atomic>
+
+#include "truck/agent/io/descriptor_store.h"
+#include "truck/agent/io/moved_logs.h"
+
+namespace haul::agent {
+
+// The methods block.
+struct LogRecovery {
+  LogSearch search;
+  std::filesystem::path state_directory;
+  std::shared_ptr<DescriptorStore> store;
+  // Of the backups in the state directory that the spool had no space for.
+  std::shared_ptr<std::atomic<std::size_t>> waiting_backup_count;
+
+  // See AgentConfig::recover_logs.
+  [[nodiscard]] std::vector<OpenLog> recover_logs(std::vector<LogLocation> locations,
+                                                  const std::vector<FileRecord>& records) const;
+  // Call it when the process ends, after the agent's destruction. It backs up each deleted log with
+  // uncaptured bytes, and leaves the descriptors that are still needed in the store.
+  void preserve_logs(const std::vector<OpenLog>& logs) const;
+};
+
+}  // namespace haul::agent
