@@ -68,7 +68,8 @@ paths:
       operationId: removeUploads
       summary: Remove every matching version and its exported objects
       description: >-
-        Needs sha256 or upload_id. After status 503, repeat the request to finish it.
+        Needs sha256 or upload_id. After status 503, repeat the request to finish it. A version
+        with a locked object stays, with status 403.
         completion_sequence and append_time need min_age_ms, before or trust_dates.
       parameters:
         - {name: keep_exported, in: query, schema: {type: boolean, default: false}}
@@ -88,6 +89,27 @@ paths:
                 required: [kept_export_keys]
                 properties:
                   kept_export_keys: {type: array, items: {type: string}}
+        default: {$ref: "#/components/responses/Error"}
+  /v1/upload/lock:
+    get:
+      operationId: checkLocks
+      summary: Tell whether the archive would refuse to delete a version's objects
+      description: Needs upload_id.
+      parameters:
+        - $ref: "#/components/parameters/truck"
+        - $ref: "#/components/parameters/name"
+        - $ref: "#/components/parameters/upload_id"
+      responses:
+        "200":
+          description: "unsupported: the archive has no locks. unknown: the server may not read them."
+          content:
+            application/json:
+              schema:
+                type: object
+                required: [status, locked_export_keys]
+                properties:
+                  status: {type: string, enum: [unsupported, unlocked, unknown, locked]}
+                  locked_export_keys: {type: array, items: {type: string}}
         default: {$ref: "#/components/responses/Error"}
   /v1/upload/content:
     get:
@@ -405,6 +427,7 @@ components:
         committed_offset: {type: [integer, "null"]}
         complete: {type: [boolean, "null"]}
         removed: {const: true, description: Only in a list with hidden.}
+        removing: {const: true, description: "A removal is deleting its objects, unless they are locked."}
         generation: {type: integer}
         completion_sequence: {type: [integer, "null"], description: Orders one name's versions; 0 if partial.}
         sequence: {type: integer, description: "As completion_sequence, but also for a partial version."}

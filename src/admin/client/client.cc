@@ -226,6 +226,22 @@ Expected<std::string> Client::read_range(const upload::VersionKey& key, server::
                     range.begin, range.end);
 }
 
+Expected<catalog::LockReport> Client::check_locks(const upload::VersionKey& key) {
+  catalog::LockReport report{catalog::LockStatus::kUnknown};
+  const auto read_report = [&](const Json& response) -> Expected<> {
+    const auto& names = catalog::kLockStatusNames;
+    if (const auto* name = std::ranges::find(names, response.at("status").get<std::string>());
+        name != names.end()) {
+      report.status = static_cast<catalog::LockStatus>(name - names.begin());
+    }
+    response.at("locked_export_keys").get_to(report.locked_keys);
+    return {};
+  };
+  HAUL_TRY(
+      read_json(send_request("GET", kLockPath, to_parameters(make_exact_query(key))), read_report));
+  return report;
+}
+
 Expected<catalog::RemoveResult> Client::remove_versions(const catalog::RemoveQuery& query) {
   catalog::RemoveResult result;
   HAUL_TRY(read_json(send_request("DELETE", kUploadPath, to_parameters(query)),

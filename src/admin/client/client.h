@@ -45,6 +45,7 @@ class Client {
   // Returns the start of `range`: at least one byte. Precondition: `range` is committed.
   Expected<std::string> read_range(const upload::VersionKey& key, server::ByteRange range,
                                    bool is_seal_compared = false);
+  Expected<catalog::LockReport> check_locks(const upload::VersionKey& key);
   Expected<catalog::RemoveResult> remove_versions(const catalog::RemoveQuery& query);
   // Fails with the cause if the server is not ready.
   Expected<> check_readiness();

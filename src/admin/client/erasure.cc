@@ -15,6 +15,7 @@ namespace haul::admin {
 namespace {
 
 using catalog::CatalogEntry;
+using catalog::LockStatus;
 
 constexpr std::size_t kConnectionCount = 64;
 // After this many temporary failures in a row, the server or its archive is probably down.
@@ -26,11 +27,21 @@ constexpr absl::Duration kMaxClockLag = absl::Minutes(5);
 struct FailureRun {
   std::atomic<int> count = 0;
   std::atomic<bool> is_stopped = false;
+
+  template <typename Value>
+  void count_result(const Expected<Value>& result) {
+    if (result || !result.error().is_temporary()) {
+      count = 0;
+    } else if (++count >= kMaxConsecutiveFailureCount) {
+      is_stopped = true;
+    }
+  }
 };
 
 struct Removal {
   CatalogEntry entry;
   std::optional<Expected<catalog::RemoveResult>> result;  // Empty if it was not attempted.
+  catalog::LockReport locks;                              // Only in a dry run.
 };
 
 class Erasure {
@@ -50,8 +61,8 @@ class Erasure {
       std::vector<Removal> removals = select_versions(*page);
       run_removals(removals);
       std::string text;
-      for (const auto& [entry, result] : removals) {
-        if (result) text += record_result(entry, *result);
+      for (const auto& [entry, result, locks] : removals) {
+        if (result) text += record_result(entry, *result, locks);
       }
       HAUL_TRY(write_(text));
       query.after = std::move(page->next);
@@ -139,10 +150,21 @@ class Erasure {
     for (Client& client : clients_) {
       threads.emplace_back([&] {
         for (std::size_t index = 0; (index = next_index++) < removals.size();) {
+          if (request_.is_dry_run)
+            removals[index].locks = check_locks(client, removals[index].entry);
           removals[index].result = remove_version(client, removals[index].entry);
         }
       });
     }
+  }
+
+  catalog::LockReport check_locks(Client& client, const CatalogEntry& entry) {
+    if (is_lock_unsupported_) return {};
+    if (other_failures_.is_stopped) return {LockStatus::kUnknown};
+    const Expected<catalog::LockReport> report = client.check_locks(entry.key);
+    other_failures_.count_result(report);
+    if (report && report->status == LockStatus::kUnsupported) is_lock_unsupported_ = true;
+    return report.value_or(catalog::LockReport{LockStatus::kUnknown});
   }
 
   std::optional<Expected<catalog::RemoveResult>> remove_version(Client& client,
@@ -158,20 +180,22 @@ class Erasure {
     // A version that was saved again since the list is no longer old, however late this arrives.
     if (query.age_limit) query.completion_sequence = entry.completion_sequence;
     Expected<catalog::RemoveResult> result = client.remove_versions(query);
-    if (result || !result.error().is_temporary()) {
-      failures.count = 0;
-    } else if (++failures.count >= kMaxConsecutiveFailureCount) {
-      failures.is_stopped = true;
-    }
+    failures.count_result(result);
     if (!result && result.error().cause == ErrorCause::kNotFound) return std::nullopt;
     return result;
   }
 
   // Returns its output.
   std::string record_result(const CatalogEntry& entry,
-                            const Expected<catalog::RemoveResult>& result) {
+                            const Expected<catalog::RemoveResult>& result,
+                            const catalog::LockReport& locks) {
     std::string_view event = request_.is_dry_run ? "selected" : "erased";
-    if (result) {
+    const bool is_lock_unknown = locks.status == LockStatus::kUnknown;
+    if (is_lock_unknown) ++unknown_lock_count_;
+    if (locks.status == LockStatus::kLocked) {
+      event = "locked";
+      ++locked_count_;
+    } else if (result) {
       ++version_count_;
       byte_count_ += entry.committed_offset;
       kept_object_count_ += result->kept_keys.size();
@@ -190,6 +214,8 @@ class Erasure {
                 {"committed_offset", entry.committed_offset},
                 {"kept_export_keys", kept_keys}};
       if (!result) line["error"] = result.error().message;
+      if (!locks.locked_keys.empty()) line["locked_export_keys"] = locks.locked_keys;
+      if (is_lock_unknown) line["lock_unknown"] = true;
       return dump_json(line) + '\n';
     }
     std::string text = fmt::format(
@@ -198,6 +224,10 @@ class Erasure {
                          : format_byte_count(static_cast<double>(entry.committed_offset)),
         escape_unprintable(key.name));
     if (!result) text += fmt::format("  {}\n", escape_unprintable(result.error().message));
+    for (const std::string& locked_key : locks.locked_keys) {
+      text += fmt::format("  the archive has locked {}\n", escape_unprintable(locked_key));
+    }
+    if (is_lock_unknown) text += "  unknown whether its object is locked\n";
     for (const std::string& kept_key : kept_keys) {
       text += fmt::format("  kept the exported object {}\n", escape_unprintable(kept_key));
     }
@@ -211,6 +241,8 @@ class Erasure {
                             {"byte_count", byte_count_},
                             {"failure_count", failure_count_},
                             {"kept_object_count", kept_object_count_},
+                            {"locked_count", locked_count_},
+                            {"unknown_lock_count", unknown_lock_count_},
                             {"undated_count", undated_count_},
                             {"backdated_count", backdated_count_}}) +
              '\n';
@@ -221,6 +253,9 @@ class Erasure {
     for (const auto& [count, description] :
          {std::pair(failure_count_, "failed"),
           {kept_object_count_, "exported objects are kept by an earlier removal"},
+          {locked_count_, "versions would stay, since their objects are locked"},
+          {unknown_lock_count_,
+           "versions may be locked: the archive denies reading locks, or does not answer"},
           {undated_count_, "versions have no date, and too little proven age"},
           {backdated_count_, "versions are old only by their date; --trust-dates selects them"}}) {
       if (count > 0) text += fmt::format("; {} {}", count, description);
@@ -238,11 +273,14 @@ class Erasure {
   std::deque<Client> clients_;
   FailureRun local_failures_;
   FailureRun other_failures_;
+  std::atomic<bool> is_lock_unsupported_ = false;
   bool has_match_ = false;  // Of the truck and the prefix.
   std::uint64_t version_count_ = 0;
   std::uint64_t byte_count_ = 0;
   std::uint64_t failure_count_ = 0;
   std::uint64_t kept_object_count_ = 0;
+  std::uint64_t locked_count_ = 0;
+  std::uint64_t unknown_lock_count_ = 0;
   std::uint64_t undated_count_ = 0;
   std::uint64_t backdated_count_ = 0;
   std::set<std::string> missing_servers_;

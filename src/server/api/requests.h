@@ -14,6 +14,7 @@ inline constexpr std::string_view kStatusPath = "/v1/status";
 inline constexpr std::string_view kTrucksPath = "/v1/trucks";
 inline constexpr std::string_view kUploadsPath = "/v1/uploads";
 inline constexpr std::string_view kUploadPath = "/v1/upload";
+inline constexpr std::string_view kLockPath = "/v1/upload/lock";
 inline constexpr std::string_view kContentPath = "/v1/upload/content";
 
 using server::QueryParameters;

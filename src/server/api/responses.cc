@@ -51,6 +51,7 @@ void add_upload(JsonWriter& json, const catalog::CatalogEntry& entry) {
   json.add_number("committed_offset", keep_if_replicated(entry.committed_offset));
   json.add_flag("complete", keep_if_replicated(entry.is_complete()));
   if (entry.is_removed) json.add_flag("removed", true);
+  if (entry.is_being_removed) json.add_flag("removing", true);
   json.add_flag("replicated", entry.is_replicated);
   json.add_number("generation", entry.generation);
   json.add_number("completion_sequence", keep_if_replicated(entry.completion_sequence));
@@ -224,6 +225,13 @@ server::HttpResponse make_json_response(const UploadPage& page) {
 server::HttpResponse make_json_response(const catalog::RemoveResult& result) {
   JsonWriter json;
   json.add_texts("kept_export_keys", result.kept_keys);
+  return json.finish_response();
+}
+
+server::HttpResponse make_json_response(const catalog::LockReport& report) {
+  JsonWriter json;
+  json.add_text("status", catalog::kLockStatusNames.at(static_cast<std::size_t>(report.status)));
+  json.add_texts("locked_export_keys", report.locked_keys);
   return json.finish_response();
 }
 

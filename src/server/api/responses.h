@@ -17,6 +17,7 @@ server::HttpResponse make_json_response(const FleetPage& page);
 server::HttpResponse make_json_response(const catalog::CatalogEntry& entry);
 server::HttpResponse make_json_response(const UploadPage& page);
 server::HttpResponse make_json_response(const catalog::RemoveResult& result);
+server::HttpResponse make_json_response(const catalog::LockReport& report);
 server::HttpResponse make_json_response(const RequestRecord& record);
 server::HttpResponse make_json_response(const RequestPage& page);
 server::HttpResponse make_json_response(const Configuration& configuration);

@@ -65,6 +65,7 @@ AdminService::AdminService(catalog::Catalog& catalog, const FleetView& fleet,
       {"GET", admin::kUploadsPath, std::bind_front(&AdminService::list_uploads, this)},
       {"GET", admin::kUploadPath, std::bind_front(&AdminService::find_upload, this)},
       {"GET", admin::kContentPath, std::bind_front(&AdminService::get_content, this)},
+      {"GET", admin::kLockPath, std::bind_front(&AdminService::check_locks, this)},
       {"DELETE", admin::kUploadPath, std::bind_front(&AdminService::remove_upload, this)},
   };
 }
@@ -202,6 +203,19 @@ void AdminService::read_block(const catalog::CatalogEntry& entry, std::uint64_t 
       worker_pool_.submit([callback, block = std::move(block)] { callback(block); });
     });
   });
+}
+
+Expected<> AdminService::check_locks(const Exchange& exchange) {
+  const auto query = admin::parse_version_query(exchange.parameters);
+  HAUL_TRY(query);
+  const catalog::VersionFilter& filter = query->filter;
+  if (!filter.upload_id) {
+    return make_error(ErrorCause::kInvalidArgument, "{} needs the parameter upload_id",
+                      admin::kLockPath);
+  }
+  catalog_.check_locks({filter.truck, filter.name, *filter.upload_id},
+                       make_json_responder<catalog::LockReport>(exchange.respond));
+  return {};
 }
 
 Expected<> AdminService::remove_upload(const Exchange& exchange) {

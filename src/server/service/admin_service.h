@@ -65,6 +65,7 @@ class AdminService {
   Expected<> list_uploads(const Exchange& exchange);
   Expected<> find_upload(const Exchange& exchange);
   Expected<> get_content(const Exchange& exchange);
+  Expected<> check_locks(const Exchange& exchange);
   Expected<> remove_upload(const Exchange& exchange);
 
   void read_block(const catalog::CatalogEntry& entry, std::uint64_t offset, BlockCallback callback);
