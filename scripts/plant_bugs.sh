@@ -63,7 +63,7 @@ for name in "${names[@]}"; do
     transport | stream) batch_size=1000 test_filter='-Random*' ;;
     *)
       batch_size=100
-      test_filter='*ScheduleTest.*:OverloadTest.*:CatchUpTest.*:HandoffTest.*:FenceTest.*'
+      test_filter='*ScheduleTest.*:OverloadTest.*:CatchUpTest.*:HandoffTest.*:FenceTest.*:ErasureTest.*'
       ;;
   esac
   needs_seed=true
