@@ -12,6 +12,7 @@ const
   CURSOR_PER_STREAM: true;
   ADOPT_ONLY_WHEN_CHECKED: true;
   CHECKED_SOURCE_COUNT: 2;        -- a replica needs no read after merging from this many checked ones
+  READER_STORES_ENTRY: true;      -- a replica also stores what it reads, if the commit has missed it
   UNFILLED_READS_ALL: true;       -- a disk from before its handoff ignores its cursors
 
 type
@@ -117,6 +118,7 @@ ruleset r: Replica do alias disk: disks[r] do
       for e: Entry do
         if is_written(e) & (!disk.is_below_cursor[e] | UNFILLED_READS_ALL & disk.is_unfilled) then
           commit_entry(e, s); disk.is_below_cursor[e] := true;
+          if READER_STORES_ENTRY then disk.has_entry[e] := true; end;
         end;
       end;
       is_unchecked[r] := false; disk.is_unfilled := false;

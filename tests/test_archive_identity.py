@@ -10,6 +10,7 @@ from pathlib import Path
 import pytest
 
 from harness import wait_until
+from harness.agents import save_through_agent, start_agent_once
 from harness.export_checks import (check_downloads, export_files, make_config, wait_for_eviction,
                                    write_files)
 from harness.export_targets import BUCKET, DirectoryTarget
@@ -62,7 +63,7 @@ def test_servers_on_backups_wait_for_the_archive(testbed, server_count):
         for server in tier.servers:
             server.start()
         tier.wait_for_warning("SlowDown")
-        time.sleep(6)  # A server with its own disk waits for the archive for 5 s.
+        time.sleep(6)  # A server with its own disk is ready after 5 s.
         assert run_get(tier.servers[0], "later").returncode == 75
         assert tier.start_send(removed_files).wait() == 75
     stub.intercept_request = lambda request: None
@@ -209,9 +210,32 @@ def use_other_hosts(testbed, tier):
         path.write_bytes(evidence[path])
 
 
+def export_from_agent(tier, name, seed=4):
+    """Its epoch is above every ordinal that a `send` of an unknown name receives."""
+    files = write_files(tier.testbed, {name: 1000}, seed)
+    save_through_agent(tier, files)
+    wait_for_eviction(tier)
+    return files
+
+
+def wait_for_refusal(tier, client):
+    """The servers refuse each reservation after 5 s, and the client repeats it."""
+    time.sleep(7)
+    assert client.is_running(), client.describe()
+    assert tier.sum_metric("stored_bytes") == 0
+
+
+def send_after_outage(tier, stub, files):
+    """`send` starts while the archive is down, and saves nothing until it answers."""
+    client = tier.start_send(files)
+    wait_for_refusal(tier, client)
+    stub.intercept_request = lambda request: None
+    assert client.wait() == 0, client.describe()
+
+
 def prepare_return_to_old_hosts(testbed, tier, removes_files=False):
     """Leaves the servers stopped. Returns the files that other hosts have exported meanwhile."""
-    first_files = export_files(tier, {"first": 1000})
+    first_files = export_from_agent(tier, "first")
     with use_other_hosts(testbed, tier):
         files = export_files(tier, {"later": 1000})
         if removes_files:
@@ -236,7 +260,7 @@ def test_old_hosts_deny_no_file_while_the_archive_is_down(testbed, server_count)
     stub.intercept_request = lambda request: make_error(503, "SlowDown")
     tier.start()
     new_files = write_files(testbed, {"new": 1000})
-    tier.send_files(new_files)
+    save_through_agent(tier, new_files)
     for server in tier.servers:
         check_downloads(server, new_files)
         for command, *arguments in (["get", "later"], ["remove", "--sha256", sha256, "later"],
@@ -272,36 +296,36 @@ def test_old_hosts_keep_a_removed_file_that_was_sent_again(testbed, server_count
     tier = IngestTier(testbed, make_config(stub), server_count)
     files = prepare_return_to_old_hosts(testbed, tier, removes_files=True)
     stub.intercept_request = lambda request: make_error(503, "SlowDown")
-    time.sleep(1)  # Completion times have a resolution of 1 s.
     tier.start()
-    tier.send_files(files)
-    tier.kill()
-    stub.intercept_request = lambda request: None
-    tier.start()
+    send_after_outage(tier, stub, files)
     wait_for_archive_check(tier)
     wait_for_eviction(tier)
     check_downloads(tier.servers[0], files)
     assert run_get(tier.servers[0], "first").returncode == 3
 
 
-def export_from_agent(tier, name):
-    """Its epoch is above every ordinal that a `send` of an unknown name receives."""
-    testbed = tier.testbed
-    files = write_files(testbed, {name: 1000}, seed=4)
-    agent = testbed.start_haul(
-        "agent", "--once", "--network", "udp", "--server", ",".join(tier.addresses),
-        "--credentials", testbed.get_credentials("truck", "truck-1"),
-        "--spool-dir", next(iter(files)).parent, "--state-dir", testbed.make_path("agent-state"))
+@pytest.mark.parametrize("server_count", [1, 3])
+def test_old_hosts_grant_no_epoch_to_an_agent_without_state_while_the_archive_is_down(
+        testbed, server_count):
+    stub = S3Stub(testbed)
+    tier = IngestTier(testbed, make_config(stub), server_count)
+    export_files(tier, {"first": 1000})
+    with use_other_hosts(testbed, tier):
+        for seed in (1, 2):
+            export_from_agent(tier, "clip", seed)
+    stub.intercept_request = lambda request: make_error(503, "SlowDown")
+    tier.start()
+    files = write_files(testbed, {"clip": 1000}, seed=3)
+    agent = start_agent_once(tier, files, "new-agent-state")
+    wait_for_refusal(tier, agent)
+    stub.intercept_request = lambda request: None
     assert agent.wait() == 0, agent.describe()
-    wait_for_eviction(tier)
-    return files
+    wait_for_archive_check(tier)
+    check_downloads(tier.servers[0], files)
 
 
-@pytest.mark.parametrize("server_count, has_agent_version", [
-    (1, False), (3, False),
-    pytest.param(1, True, marks=pytest.mark.xfail(
-        raises=AssertionError, strict=True,
-        reason="journal/bugs/old_hosts_return_stale_versions.md"))])
+@pytest.mark.parametrize("has_agent_version", [False, True])
+@pytest.mark.parametrize("server_count", [1, 3])
 def test_an_upload_to_old_hosts_outranks_those_of_the_other_hosts(
         testbed, server_count, has_agent_version):
     stub = S3Stub(testbed)
@@ -315,8 +339,7 @@ def test_an_upload_to_old_hosts_outranks_those_of_the_other_hosts(
     stub.intercept_request = lambda request: make_error(503, "SlowDown")
     tier.start()
     files = write_files(testbed, {"clip": 1000}, seed=3)
-    tier.send_files(files)
-    stub.intercept_request = lambda request: None
+    send_after_outage(tier, stub, files)
     wait_for_archive_check(tier)
     check_downloads(tier.servers[0], files)
 
@@ -335,14 +358,12 @@ def test_a_rebuild_keeps_a_removed_file_that_was_sent_again_to_old_hosts(
         for removed_files in (first_files, files):
             assert remove_file(tier.servers[0], removed_files).returncode == 0
     stub.intercept_request = lambda request: make_error(503, "SlowDown")
-    time.sleep(1)  # Completion times have a resolution of 1 s.
     tier.start()
-    tier.send_files(files)
+    send_after_outage(tier, stub, files)
     if reboots:
         for server in tier.servers:
             find_restart_evidence(server).unlink()
     tier.kill()
-    stub.intercept_request = lambda request: None
     tier.start()
     wait_for_archive_check(tier)
     wait_for_eviction(tier)
@@ -355,14 +376,14 @@ def test_a_rebuild_keeps_a_removed_file_that_was_sent_again_to_old_hosts(
     assert list_uploads(tier.servers[0]) == []
 
 
-def test_a_restarted_cluster_accepts_uploads_while_the_archive_is_down(testbed):
+def test_a_restarted_cluster_accepts_the_uploads_of_agents_while_the_archive_is_down(testbed):
     stub = S3Stub(testbed)
     tier = IngestTier(testbed, make_config(stub), 3)
-    export_files(tier, {"first": 1000})
+    export_from_agent(tier, "first")
     tier.kill()
     stub.intercept_request = lambda request: make_error(503, "SlowDown")
     tier.start()
-    tier.send_files(write_files(testbed, {"later": 1000}))
+    save_through_agent(tier, write_files(testbed, {"later": 1000}))
     stub.intercept_request = lambda request: None
     wait_for_archive_check(tier)
     wait_for_eviction(tier)
@@ -373,7 +394,10 @@ def test_an_unreadable_manifest_stops_no_export_after_a_restart(testbed):
     tier = IngestTier(testbed, make_config(stub), 3)
     export_files(tier, {"first": 1000})
     files = export_files(tier, {"second": 1000})
-    tier.kill()
+    # Each server that does not yet have the cursor of these manifests reads them, and stores it.
+    tier.restart_with_config(make_config(stub))
+    wait_for_archive_check(tier)
+    assert [server.process.stop() for server in tier.servers] == [0] * 3
     manifest_keys = {key for key in list(stub.objects) if key.startswith(".haul/index/")}
     stub.intercept_request = lambda request: (
         make_error(500, "InternalError") if request.key in manifest_keys else None)
@@ -415,13 +439,13 @@ def test_failing_listings_stop_no_export_after_a_restart(testbed):
     stub = S3Stub(testbed)
     tier = IngestTier(testbed, make_config(stub), 3)
     wait_for_readiness(tier)
-    export_files(tier, {"first": 1000})
+    export_from_agent(tier, "first")
     tier.wait_for_metric("exported_uploads", 3)
     tier.kill()
     stub.intercept_request = lambda request: (
         make_error(503, "SlowDown") if "list-type" in request.query else None)
     tier.start()
-    tier.send_files(write_files(testbed, {"later": 1000}))
+    save_through_agent(tier, write_files(testbed, {"later": 1000}))
     tier.wait_for_metric("stored_bytes", 0)
 
 
@@ -438,7 +462,7 @@ def test_a_cluster_that_replaced_its_id_without_the_archive_denies_no_file(
     tier.config_path.write_text(config)
     for server in tier.servers:
         server.start()
-    deadline = time.monotonic() + 8  # A restarted cluster waits for the archive for 5 s.
+    deadline = time.monotonic() + 8  # A restarted cluster is ready after 5 s.
     is_past_deadline = False
     while not is_past_deadline:
         is_past_deadline = time.monotonic() > deadline
@@ -522,7 +546,7 @@ def test_a_corrected_target_and_a_reboot_cause_no_wrong_answer(
 def test_a_restart_during_a_pending_archive_check_suspends_no_peer(testbed):
     stub = S3Stub(testbed)
     tier = IngestTier(testbed, make_config(stub), 3)
-    export_files(tier, {"clip": 1000})
+    export_from_agent(tier, "clip")
     tier.kill()
     stub.intercept_request = lambda request: make_error(503, "SlowDown")
     tier.start()
@@ -536,7 +560,7 @@ def test_a_restart_during_a_pending_archive_check_suspends_no_peer(testbed):
         return read_status(server)["ready"]
 
     wait_until(is_server_ready, "the restarted server to be ready")
-    tier.send_files(write_files(testbed, {"new": 1000}))
+    save_through_agent(tier, write_files(testbed, {"new": 1000}))
     assert run_get(server, "clip").returncode == 75
 
 

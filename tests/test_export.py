@@ -9,6 +9,7 @@ import subprocess
 import pytest
 
 from harness import wait_until
+from harness.agents import save_through_agent
 from harness.export_checks import (check_downloads, check_target, make_config, wait_for_eviction,
                                    write_files)
 from harness.export_targets import BUCKET, PREFIX, DirectoryTarget, S3Target, WebhookReceiver
@@ -60,19 +61,22 @@ def test_exports_each_file_once_and_serves_it_after_eviction(testbed, target, se
 
 def test_keeps_the_copy_while_s3_is_down(testbed, s3):
     tier = IngestTier(testbed, make_config(s3))
+    earlier_files = write_files(testbed, {"earlier": 1000})
+    save_through_agent(tier, earlier_files)
+    wait_for_eviction(tier)
     s3.process.kill()
     tier.kill()
     tier.start()
     server = tier.servers[0]
     files = write_files(testbed, {"front.mp4": MULTIPART_SIZE})
-    tier.send_files(files)
+    save_through_agent(tier, files)
     tier.wait_for_warning(s3.address)
     assert tier.sum_metric("stored_bytes") == MULTIPART_SIZE
     check_downloads(server, files)
 
     s3.start()
     wait_for_eviction(tier)
-    check_target(s3, server, files)
+    check_target(s3, server, earlier_files | files)
     [sha256] = files.values()
     assert s3.get_part_count(f"truck-1/front@{sha256}.mp4") == 3
 
@@ -87,11 +91,12 @@ def test_keeps_the_copy_while_s3_is_down(testbed, s3):
 def test_names_a_wrong_s3_setting_and_exports_after_the_correction(testbed, s3, setting, cause):
     tier = IngestTier(testbed, "")
     files = write_files(testbed, {"earlier": 1000})
-    tier.send_files(files)
+    save_through_agent(tier, files)
     tier.restart_with_config(s3.get_config(**setting))
     tier.wait_for_warning(cause)
-    files |= write_files(testbed, {"log": 2000})
-    tier.send_files(files)
+    later_files = write_files(testbed, {"log": 2000})
+    save_through_agent(tier, later_files)
+    files |= later_files
     assert "-secret" not in tier.servers[0].process.read_stderr()
     assert tier.servers[0].process.stop() == 0
     tier.config_path.write_text(s3.get_config())
@@ -302,6 +307,7 @@ def test_rebuilds_the_index_after_every_disk_is_lost(testbed, target, server_cou
     wait_until(lambda: collect_completions(list_uploads(tier.servers[0]))
                <= collect_completions(webhook.accepted_events), "the last events")
     wait_for_eviction(tier)
+    tier.wait_for_metric("export_unwritten_manifest_entries", 0)
     expected_uploads = list_uploads(tier.servers[0])
 
     tier.kill()

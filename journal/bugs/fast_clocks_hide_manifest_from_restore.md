@@ -1,4 +1,4 @@
-# A majority of fast clocks hid later manifests from restored replicas (open)
+# A majority of fast clocks hid later manifests from restored replicas
 
 **Found by** code review of [the fix for one fast clock](fast_clock_hides_manifest_from_restore.md), and then scripted in the simulation.
 
@@ -25,8 +25,7 @@ It costs one GET for each manifest and start, at `scrub_objects_per_second`.
 **Failed design.** Sweeping only after a server's own archive check, with a stored position: `models/rebuild.m` showed that a second fault can
 then leave no replica with a pending sweep (`SWEEP_AT_EVERY_START=false`).
 
-**What remains.** The answer is wrong until the sweep reaches that manifest. `RebuildTest.RestoreReadsTheManifestOfAWriterThatNeverReceivedItsSequence` is the
-expected failure.
+**What remained in 0.2.1.** The answer was wrong until the sweep reached that manifest.
 
 **Rejected: waiting for the sweep before answering "absent".** A reboot of all hosts, and an upgrade of all, look like that restore. At the
 default of 40 manifests a second, 100,000 manifests take 42 minutes and a million 7 hours, and a busy server writes 10 a second. For that long, `list`,
@@ -34,5 +33,7 @@ default of 40 manifests a second, 100,000 manifests take 42 minutes and a millio
 later version, so every answer would have to wait. Waiting only while the restore sequence is ahead of the clocks misses each restore after real
 time has passed it, and would suspend a cluster whose clocks a reboot has corrected.
 
-**Test.** `DrainedWriterScheduleTest.BackupsFromFastClocksRestoreALaterRemoval`, `RebuildTest.ManifestSequenceStaysWithinTheRestoreRangeOfEveryServer`,
-`RebuildTest.AMemberRestoresManifestsOfAnyAgeAlthoughOneIsUnreadable`.
+**Final fix.** [Manifest streams](../manifest-streams.md) replace the times, the restore sequence and the sweep.
+
+**Test.** `DrainedWriterScheduleTest.BackupsFromFastClocksRestoreALaterRemoval`, `ManifestStreamTest.ARestoreReadsExactlyTheManifestsBeyondItsCursors`,
+`test_possible_backups_of_the_previous_release_take_uploads_and_read_every_manifest`.

@@ -1,4 +1,4 @@
-# Old hosts return stale versions while the archive is down (open)
+# Old hosts return stale versions while the archive is down
 
 **Found by.** Review of [the fix for absent files](old_hosts_deny_files_during_archive_outage.md).
 
@@ -18,8 +18,9 @@ this fix had been removed for its cost, which was the wrong trade.
 if it is on the disk. Uploads continue. An unreadable manifest has that effect only if it is later than the replicas' last keys; it may then be
 the one that replaces the file.
 
-**Why it stays open.** Only the order of that `send` remains. Outranking an unknown agent needs a higher epoch, which would put the later files
-of a running 0.2.0 agent below the `send`, and refusing it would stop uploads during every such outage.
+**Fix for `send`.** It stayed open in 0.2.1, since outranking an unknown agent needs a higher epoch, and refusing the `send` stops it during
+every such outage. 0.3 accepts that cost: while the archive check is pending, a replica grants no ordinal for a name and no epoch to an agent
+without state. See [manifest streams](../manifest-streams.md).
 
-**Test.** `test_old_hosts_return_no_replaced_version_while_the_archive_is_down`, `UNCHECKED_REFUSES_READS` in `models/rebuild.m`, and the expected
-failure of `test_an_upload_to_old_hosts_outranks_those_of_the_other_hosts`.
+**Test.** `test_old_hosts_return_no_replaced_version_while_the_archive_is_down`, `test_an_upload_to_old_hosts_outranks_those_of_the_other_hosts`,
+`SendToOldHostsOutranksTheVersionOfAnAgentOnOtherHosts`, and `UNCHECKED_REFUSES_QUERIES` and `UNCHECKED_REFUSES_GRANTS` in `models/rebuild.m`.

@@ -5,10 +5,12 @@ import json
 import os
 import shutil
 import time
+from collections.abc import Iterable
 from pathlib import Path
 from typing import Any
 
 from harness.files import write_random_file
+from harness.ingest_tier import IngestTier
 from harness.processes import Process
 from harness.testbed import DEFAULT_TRUCK
 from harness.uploads import Route
@@ -111,3 +113,22 @@ class Agent:
     def fetch_stored_hashes(self) -> dict[str, str]:
         """The server's latest content for each name of add_file()."""
         return {name: self.route.server.fetch_sha256(name) for name in self.hashes}
+
+
+def start_agent_once(tier: IngestTier, paths: Iterable[Path],
+                     state_name: str = "tier-agent-state") -> Process:
+    """Uploads copies of `paths`. The runs with one `state_name` share their spool and state."""
+    testbed = tier.testbed
+    spool = testbed.directory / f"{state_name}-spool"
+    spool.mkdir(exist_ok=True)
+    for path in paths:
+        os.utime(shutil.copy(path, spool), (time.time() - 60,) * 2)
+    return testbed.start_haul(
+        "agent", "--once", "--network", "udp", "--server", ",".join(tier.addresses),
+        "--credentials", testbed.get_credentials("truck", DEFAULT_TRUCK),
+        "--spool-dir", spool, "--state-dir", testbed.directory / state_name)
+
+
+def save_through_agent(tier: IngestTier, paths: Iterable[Path]) -> None:
+    agent = start_agent_once(tier, paths)
+    assert agent.wait() == 0, agent.describe()

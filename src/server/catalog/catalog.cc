@@ -95,19 +95,6 @@ Expected<CatalogEntry> select_version(const VersionQuery& query,
   return *best;
 }
 
-bool includes_history(const storage::UploadState& local, const storage::UploadState& archived) {
-  const auto get_completed_attempt = [](const storage::UploadState& state) {
-    return state.completions.empty()
-               ? state.removed_attempt
-               : std::max(state.removed_attempt, state.completions.back().attempt);
-  };
-  return local.latest_attempt >= archived.latest_attempt &&
-         local.removed_attempt >= archived.removed_attempt &&
-         (local.is_removed() || local.removal_intent >= archived.removal_intent) &&
-         get_completed_attempt(local) >= get_completed_attempt(archived) &&
-         (local.is_removed() || local.get_known_size() >= archived.get_known_size());
-}
-
 std::string describe_filter(const VersionFilter& filter) {
   return storage::describe_upload(filter.truck, filter.name) +
          (filter.sha256 ? " with SHA-256 " + to_hex(*filter.sha256) : "") +

@@ -128,10 +128,6 @@ CatalogEntry make_catalog_entry(const upload::VersionKey& key, const storage::Up
 Expected<CatalogEntry> select_version(const VersionQuery& query,
                                       const std::vector<CatalogEntry>& versions);
 
-// True if `local` has the attempts, bytes, completions and removals of `archived`. A server can
-// repeat what the other fields record, such as an export or the delivery of an event.
-bool includes_history(const storage::UploadState& local, const storage::UploadState& archived);
-
 // For messages.
 std::string describe_filter(const VersionFilter& filter);
 

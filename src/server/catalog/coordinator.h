@@ -5,6 +5,7 @@
 
 #include "server/catalog/archive_register.h"
 #include "server/catalog/lock_report.h"
+#include "server/catalog/manifest_cursor.h"
 #include "server/storage/callback.h"
 #include "server/storage/upload_state.h"
 
@@ -34,12 +35,13 @@ struct ArchivedCluster {
 
 enum class RestoreScope : std::uint8_t {
   kAll,
-  kRecent,  // The manifests that a backup of this disk may lack.
+  kUnread,  // The manifests beyond this disk's cursors.
+  kRecent,  // Of those, the ones that uploads wait for: an upgrade omits old time-keyed ones.
 };
 
 enum class RestoreOutcome : std::uint8_t {
-  kRestored,    // Also if the state was not needed.
-  kSuperseded,  // It was skipped, since its tombstone would cover an upload that completed later.
+  kRestored,
+  kUncommitted,  // This disk does not need the state, but no cursor may pass it.
 };
 
 // Receives the number of bytes read so far, from 0 once the archive has answered. May be null.
@@ -75,10 +77,8 @@ class Archive {
   // Only the configured one, if there is one.
   virtual void list_clusters(Callback<std::vector<ArchivedCluster>> callback) = 0;
   // Commits the states of the manifests. Called, again after a failure, when a disk that is empty
-  // or may be old cannot get its history from other replicas; uploads and queries wait for it.
+  // or may be old cannot get its history from other replicas.
   virtual void restore_index(RestoreScope scope, Callback<> callback) = 0;
-  // Rises while restore_index() makes progress.
-  [[nodiscard]] virtual std::uint64_t get_restored_state_count() const = 0;
   // False while the target may hold this installation's earlier files under another cluster id.
   [[nodiscard]] virtual bool is_identity_verified() const = 0;
 };
@@ -96,8 +96,7 @@ class Coordinator {
   // Succeeds once two replicas have merged `state`. Works on any server, also during a rebuild.
   virtual void commit_state(upload::VersionKey key, storage::UploadState state,
                             Callback<> callback) = 0;
-  // Commits the state of a manifest. A member that has its history may skip it, or ignore a
-  // failure, unless its own disk lacks the version's completions or removal.
+  // Commits the state of a manifest. A member with history needs only those of its own trucks.
   virtual void restore_state(upload::VersionKey key, storage::UploadState state,
                              Callback<RestoreOutcome> callback) {
     commit_state(std::move(key), std::move(state),
@@ -118,11 +117,13 @@ class Coordinator {
   [[nodiscard]] virtual bool may_replace_cluster(const ArchivedCluster& cluster) const = 0;
   // The disk may be a backup, and neither its peers nor the archive have completed it yet.
   [[nodiscard]] virtual bool may_lack_history() const = 0;
-  // The lower median of this server's wall clock and those of the peers that have sent theirs.
-  [[nodiscard]] virtual std::int64_t estimate_median_unix_seconds() const = 0;
-  // Reports that a backup of this disk may skip the manifests below `sequence`. Returns the highest
-  // value that any server is known to have reported. See models/manifest_order.m.
-  virtual std::uint64_t merge_restore_sequence(std::uint64_t sequence) = 0;
+  // Neither the archive nor two other replicas have confirmed this disk's index since the start.
+  [[nodiscard]] virtual bool needs_archive_check() const = 0;
+  [[nodiscard]] virtual const ManifestCursors& get_manifest_cursors() const = 0;
+  // This server has read and restored the manifests up to `cursors`.
+  virtual void merge_manifest_cursors(const ManifestCursors& cursors) = 0;
+  // Tells every server the cursor of the stream that this process writes.
+  virtual void announce_manifest(const ManifestCursor& cursor) = 0;
   // While set on any server, no server answers an upload or a query, since "not found" and the
   // order of versions could be wrong.
   virtual void set_rebuilding(bool is_rebuilding) = 0;

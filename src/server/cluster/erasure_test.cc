@@ -61,7 +61,7 @@ TEST(MedianClockTest, OneWrongClockChangesNoEstimate) {
     cluster.run_for(1s);
     const std::int64_t expected = cluster.get_store(1).get_unix_seconds();
     for (const std::size_t index : {0U, 1U}) {
-      EXPECT_LE(std::abs(cluster.get_node(index).estimate_median_unix_seconds() - expected), 2);
+      EXPECT_LE(std::abs(cluster.get_node(index).estimate_time().unix_seconds - expected), 2);
     }
   }
 }
@@ -137,7 +137,7 @@ TEST(CompletionTimeTest, DrainedAndRemovedServersOutvoteNoMember) {
       EXPECT_NEAR(cluster.find_record(4, file).state.completions.at(0).unix_seconds - expected, 0,
                   5)
           << name;
-      EXPECT_NEAR(cluster.get_node(4).estimate_median_unix_seconds() - expected, 0, 5) << name;
+      EXPECT_NEAR(cluster.get_node(4).estimate_time().unix_seconds - expected, 0, 5) << name;
     };
     for (const std::size_t index : {4U, 5U, 6U}) {
       cluster.publish_map(add_server(cluster.get_map(), cluster.make_entry(index)).value());

@@ -71,19 +71,10 @@ void Node::commit_state(VersionKey key, UploadState state, Callback<> callback) 
 
 void Node::restore_state(VersionKey key, UploadState state,
                          Callback<catalog::RestoreOutcome> callback) {
-  // A single server also requests a rebuild for the archive check after a plain restart.
-  const bool is_cluster_rebuild =
-      components_->is_rebuild_requested && !components_->context.config.is_single;
-  const bool is_required =
-      is_cluster_rebuild || may_lack_history() || components_->metadata.is_blank();
-  if (is_required && !components_->restoration.needs_comparison(state)) {
-    return Coordinator::restore_state(std::move(key), std::move(state), std::move(callback));
-  }
-  components_->context.post_event([this, is_required,
+  components_->context.post_event([this,
                                    version = catalog::Version{std::move(key), std::move(state)},
                                    callback = std::move(callback)] {
-    if (is_required) return components_->restoration.commit_unknown_version(version, callback);
-    components_->restoration.check_archived_version(version, callback);
+    components_->restoration.restore_version(version, callback);
   });
 }
 
@@ -105,19 +96,25 @@ bool Node::may_replace_cluster(const catalog::ArchivedCluster& cluster) const {
   return components_->identity.may_replace_cluster(cluster);
 }
 
-bool Node::may_lack_history() const { return components_->context.may_lack_history; }
+bool Node::may_lack_history() const { return components_->context.recovery.may_lack_history(); }
 
-std::int64_t Node::estimate_median_unix_seconds() const {
-  return estimate_lower_median_unix_seconds(components_->context);
+bool Node::needs_archive_check() const { return !components_->context.recovery.is_checked(); }
+
+const catalog::ManifestCursors& Node::get_manifest_cursors() const {
+  return components_->manifest_cursors.get_cursors();
 }
 
-std::uint64_t Node::merge_restore_sequence(std::uint64_t sequence) {
-  return components_->context.condition.merge_restore_sequence(sequence);
+void Node::merge_manifest_cursors(const catalog::ManifestCursors& cursors) {
+  components_->manifest_cursors.merge_cursors(cursors);
+}
+
+void Node::announce_manifest(const catalog::ManifestCursor& cursor) {
+  components_->context.condition.manifest_announcement = cursor;
 }
 
 void Node::set_rebuilding(bool is_rebuilding) {
   if (is_rebuilding) components_->identity.prefer_archive_id();
-  components_->is_rebuild_requested = is_rebuilding;
+  components_->context.recovery.set_rebuild_requested(is_rebuilding);
   components_->update_condition();
 }
 

@@ -59,8 +59,10 @@ class Node final : public Task, public catalog::Coordinator {
   [[nodiscard]] std::string get_member_tag() const override;
   [[nodiscard]] bool may_replace_cluster(const catalog::ArchivedCluster& cluster) const override;
   [[nodiscard]] bool may_lack_history() const override;
-  [[nodiscard]] std::int64_t estimate_median_unix_seconds() const override;
-  std::uint64_t merge_restore_sequence(std::uint64_t sequence) override;
+  [[nodiscard]] bool needs_archive_check() const override;
+  [[nodiscard]] const catalog::ManifestCursors& get_manifest_cursors() const override;
+  void merge_manifest_cursors(const catalog::ManifestCursors& cursors) override;
+  void announce_manifest(const catalog::ManifestCursor& cursor) override;
   void set_rebuilding(bool is_rebuilding) override;
   [[nodiscard]] const catalog::ArchiveRegister& get_archive_register() const override;
   void merge_archive_register(const catalog::ArchiveRegister& other) override;

@@ -32,6 +32,7 @@ Expected<> Node::Components::load_metadata() {
     context.post_event([=, this] { writers.report_check_progress(key, checked_size); });
   });
   context.condition.cluster_id = metadata.get_cluster_id();
+  manifest_cursors.load_cursors();
   if (context.config.is_single) {
     adopt_map(make_single_server_map(context.config.name));
   } else if (const std::optional<ClusterMap>& map = metadata.get_map()) {
@@ -104,11 +105,13 @@ void Node::Components::update_condition() {
   ServerCondition& condition = context.condition;
   const auto get_flags = [&] {
     return std::tuple(condition.is_caught_up, condition.is_rebuilding, condition.is_congested,
-                      condition.is_map_durable);
+                      condition.is_map_durable, condition.is_in_check_period);
   };
   const auto previous_flags = get_flags();
   if (condition.cluster_id != metadata.get_cluster_id()) {
     condition.cluster_id = metadata.get_cluster_id();
+    condition.manifest_announcement = {};
+    manifest_cursors.load_cursors();
     if (!context.config.is_single) restart_exchanges();
   }
   if (has_read_latest_map_ && !metadata.is_blank()) catch_up_state.confirm_map();
@@ -117,14 +120,14 @@ void Node::Components::update_condition() {
   if (!catch_up_state.are_blank_replicas_permitted() && may_trust_map()) {
     catch_up_state.permit_blank_replicas();
   }
-  condition.is_rebuild_local = !is_rebuild_requested;
+  condition.is_rebuild_local = !context.recovery.is_rebuild_requested();
   condition.is_caught_up = catch_up_state.is_caught_up();
-  condition.is_rebuilding = is_rebuild_requested || restoration.is_needed();
+  condition.is_rebuilding = context.recovery.is_rebuild_requested() || restoration.is_needed();
   condition.has_lost_data = restoration.has_lost_data();
   condition.is_congested = writers.get_buffered_bytes() * (condition.is_congested ? 3 : 2) >
                            context.config.max_replica_buffered_bytes;
-  context.is_archive_check_pending = restoration.is_check_pending();
-  condition.is_serving_unchecked = restoration.is_serving_unchecked();
+  restoration.update_pending_check();
+  condition.is_in_check_period = context.recovery.is_in_check_period(context.now);
   if (get_flags() == previous_flags) return;
   for (const ServerId peer : context.links.list_peers()) {
     context.links.use_link(peer).send_ping(context.now);
@@ -225,15 +228,10 @@ void Node::Components::resend_requests(ServerId peer) {
 }
 
 void Node::Components::handle_condition(ServerId sender, const ServerCondition& condition) {
-  if (condition.is_rebuilding) {
-    context.rebuilding_peers.insert(sender);
-  } else {
-    context.rebuilding_peers.erase(sender);
-  }
+  context.recovery.set_peer_rebuilding(sender, condition.is_rebuilding);
   health.note_contact();
   if (context.condition.shares_cluster(condition)) {
     archive_replica.merge_register(condition.archive.archive_register);
-    context.condition.merge_restore_sequence(condition.restore_sequence);
   }
   if (context.condition.shares_map(condition)) {
     archive_replica.advance_register();
@@ -291,9 +289,12 @@ void Node::Components::run_periodic_work() {
   copies.start_size_checks();
   replica.report_repair_progress();
   health.check_health();
-  std::erase_if(context.rebuilding_peers, [this](ServerId peer) {
-    return health.is_down(peer) && context.links.find_link(peer)->get_condition().is_rebuild_local;
-  });
+  manifest_cursors.adopt_announcements();
+  for (const ServerId peer : std::set(context.recovery.get_rebuilding_peers())) {
+    if (health.is_down(peer) && context.links.find_link(peer)->get_condition().is_rebuild_local) {
+      context.recovery.set_peer_rebuilding(peer, false);
+    }
+  }
   // An entry server that has died leaves its subscriptions behind.
   for (const ServerId peer : context.links.list_peers()) {
     if (writers.has_subscription(peer) && health.is_down(peer)) {
@@ -334,6 +335,7 @@ std::string Node::Components::find_unready_cause() const {
     return error->message +
            (restoration.get_failure().empty() ? "" : ": " + restoration.get_failure());
   }
+  if (context.condition.is_in_check_period) return "reading the export target's latest manifests";
   return health.describe_failure();
 }
 

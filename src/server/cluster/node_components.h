@@ -37,6 +37,7 @@ struct Node::Components {
   ArchiveReplica archive_replica{context};
   ClusterIdentity identity{context, metadata};
   CatchUpState catch_up_state{context.self};
+  ManifestCursorTable manifest_cursors{context};
   IndexRestoration restoration{context, catch_up_state, metadata};
   LocalCopies copies{context, catch_up_state};
   RepairQueue repairs{context, copies,
@@ -45,16 +46,15 @@ struct Node::Components {
   ReplicaWriters writers{context, copies, repairs};
   ReplicaService replica{context, catch_up_state, copies, repairs};
   GrantService grants{context, copies};
-  ChangeFeed change_feed{context, catch_up_state, metadata};
+  ChangeFeed change_feed{context, catch_up_state, metadata, manifest_cursors};
   ChangeMerger merger{context, copies};
-  CatchUp catch_up{context, catch_up_state, metadata, merger};
+  CatchUp catch_up{context, catch_up_state, metadata, manifest_cursors, merger};
   EntryService entry{context};
   QuorumCatalog catalog{context};
   Router router{context.self};
   HealthMonitor health{context, router};
 
   QueryHandler query_handler;
-  bool is_rebuild_requested = false;
   std::vector<ingest::IngestRequest> received_requests;
   std::vector<std::pair<ServerId, PeerFrame>> received_frames;
 

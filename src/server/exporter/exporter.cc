@@ -4,7 +4,6 @@
 #include "server/exporter/identity/archive_monitor.h"
 #include "server/exporter/identity/archive_owner.h"
 #include "server/exporter/manifest/index_rebuild.h"
-#include "server/exporter/manifest/manifest_sweep.h"
 #include "server/exporter/work/archive_scrub.h"
 #include "server/exporter/work/backlog_scan.h"
 #include "server/exporter/work/content_checker.h"
@@ -25,14 +24,14 @@ class StoreExporter final : public Exporter {
  public:
   StoreExporter(const ExportConfig& config, const Environment& environment, TimePoint now)
       : context_(config, environment, now),
-        rebuild_(context_, monitor_.get_timer(), now),
+        rebuild_(context_),
         scrub_(context_, manifests_, verification_, now),
         planner_(context_, manifests_, checker_, environment.export_delay) {
     if (context_.event_sender != nullptr) tasks_ = {&event_scan_, &events_};
     if (context_.target) {
-      tasks_.insert(tasks_.end(), {&monitor_, &rebuild_, &sweep_, &verification_, &scrub_,
-                                   &export_scan_, &exports_, &context_.memory, &context_.losses,
-                                   &manifests_, &*context_.target});
+      tasks_.insert(tasks_.end(),
+                    {&monitor_, &rebuild_, &verification_, &scrub_, &export_scan_, &exports_,
+                     &context_.memory, &context_.losses, &manifests_, &*context_.target});
     }
     context_.store.add_observer([this](const storage::UploadRecord& record) {
       if (storage::is_reservation_key(record.key)) return;
@@ -67,6 +66,7 @@ class StoreExporter final : public Exporter {
       if (statistics.export_failure.empty()) statistics.export_failure = timer->failure;
     }
     if (statistics.export_failure.empty()) statistics.export_failure = scrub_.get_failure();
+    statistics.unwritten_manifest_entry_count = manifests_.get_unwritten_entry_count();
     statistics.webhook_failure_count = events_.get_failure_count();
     statistics.webhook_failure = events_.get_failure();
     statistics.unexported_age_seconds = get_age_seconds(exports_);
@@ -153,10 +153,6 @@ class StoreExporter final : public Exporter {
     rebuild_.restore_index(scope, std::move(callback));
   }
 
-  [[nodiscard]] std::uint64_t get_restored_state_count() const override {
-    return context_.statistics.restored_manifest_count;
-  }
-
   [[nodiscard]] bool is_identity_verified() const override {
     return !context_.target || context_.archive.is_identity_verified();
   }
@@ -173,8 +169,6 @@ class StoreExporter final : public Exporter {
   }
 
   void handle_change(const storage::UploadRecord& record) {
-    if (context_.archive.is_writable() && !context_.is_single_server)
-      manifests_.advance_last_key(record);
     if (context_.target) exports_.handle_change(record, context_.jobs.get_time());
     if (context_.event_sender != nullptr) events_.handle_change(record, context_.jobs.get_time());
   }
@@ -190,7 +184,6 @@ class StoreExporter final : public Exporter {
   VerifiedReader reader_{context_};
   ContentChecker checker_{context_};
   IndexRebuild rebuild_;
-  ManifestSweep sweep_{context_};
   ManifestWriter manifests_{context_};
   ArchiveVerification verification_{context_, manifests_};
   ArchiveScrub scrub_;

@@ -249,6 +249,8 @@ void add_export_metrics(const exporter::ExportStatistics& statistics, MetricSet&
   metrics.add("archive_lost_manifests_total",
               "Uploads whose manifest this server found missing or altered.",
               statistics.lost_manifest_entry_count);
+  metrics.add("export_unwritten_manifest_entries", "States that wait for their manifest.",
+              statistics.unwritten_manifest_entry_count);
   metrics.add("webhook_events_total", "Completion events delivered.",
               statistics.webhook_event_count);
   metrics.add("webhook_failures_total", "Failed attempts to deliver an event.",

@@ -95,10 +95,12 @@ struct ExportRecord {
 // Names a manifest in the archive. Of two references, the higher one remains.
 struct ManifestReference {
   std::uint32_t revision = 0;  // Rises with each manifest of the version.
-  std::uint64_t sequence = 0;  // Zero inside the manifest that it names.
+  std::uint64_t number = 0;    // In its stream. Zero inside the manifest that it names.
   Sha256Digest sha256{};
+  std::uint64_t stream = 0;       // See catalog/manifest_cursor.h.
+  std::int64_t unix_seconds = 0;  // Of the write; 0 if unknown. It only spares reads of the object.
 
-  HAUL_FIELDS(revision, sequence, sha256)
+  HAUL_FIELDS(revision, number, sha256, stream, unix_seconds)
   auto operator<=>(const ManifestReference&) const = default;
 };
 

@@ -1,7 +1,5 @@
 // The counterexamples of models/archive.m and models/evict.m, against the production code. The
 // numbers are those of journal/model-checking.md.
-#include "server/exporter/manifest/manifest.h"
-#include "server/exporter/manifest/manifest_writer.h"
 #include "tools/simulation/testing/cluster_fixture.h"
 
 namespace haul::simulation {
@@ -136,7 +134,7 @@ class DrainedWriterScheduleTest : public ClusterFixture {
   }
 };
 
-// The counterexample of models/manifest_order.m without FOLLOW_RESTORE_SEQUENCES.
+// No clock orders the manifests, and no backup knows the writer's stream.
 TEST_F(DrainedWriterScheduleTest, BackupsFromFastClocksRestoreALaterRemoval) {
   const std::size_t drained_index = cluster_.list_servers_by_preference("truck-0")[3];
   ASSERT_TRUE(cluster_.get_map_service().drain_server(get_server_name(drained_index), false));
@@ -159,19 +157,7 @@ class MovedPartitionScheduleTest : public ClusterFixture {
 // The counterexample of models/rebuild.m without UNFILLED_READS_ALL.
 TEST_F(MovedPartitionScheduleTest, BackupsFromBeforeTheHandoffsDenyNoFile) {
   ASSERT_TRUE(upload_file(file_x_) && wait_for_eviction());
-  cluster_.run_for(70s);
-  // As after the exports of other trucks.
-  for (std::size_t index = 0; index < cluster_.get_server_count(); ++index) {
-    SimulatedServer& server = cluster_.get_server(index);
-    server.post_action([&store = *server.get_store()](cluster::Node& node) {
-      const std::string key = exporter::make_manifest_key(
-          {node.get_cluster_id().value()},
-          static_cast<std::uint64_t>(store.get_unix_seconds()) * 1000, {});
-      store.put_metadata(exporter::kLastManifestKey, {key.begin(), key.end()},
-                         [](const Expected<>&) {});
-    });
-  }
-  cluster_.run_for(1s);
+  cluster_.run_for(70s);  // Every server stores the cursor.
   const SimulatedCluster::Backup backup = cluster_.back_up_all_disks();
   for (const std::size_t index : {first_, second_, third_}) {
     ASSERT_TRUE(cluster_.get_map_service().drain_server(get_server_name(index), false));
@@ -184,15 +170,42 @@ TEST_F(MovedPartitionScheduleTest, BackupsFromBeforeTheHandoffsDenyNoFile) {
 }
 
 TEST_F(ArchiveScheduleTest, RestartsAndRollingRebootsDoNotWaitForTheArchive) {
+  spool_file(read_content(file_y_));  // Only an agent with state needs no history.
+  ASSERT_TRUE(wait_for_uploads());
   archive_.get_conditions().refusal_probability = 1;
   for (const std::size_t index : {first_, second_, third_}) restart_server(index, CrashKind::kKill);
   for (const std::size_t index : {first_, second_, third_}) {
     cluster_.run_for(5s);
     restart_server(index, CrashKind::kPowerLoss);
   }
-  ASSERT_TRUE(upload_file(file_x_));
-  expect_latest(first_, file_x_);
+  spool_file(read_content(file_x_));
+  ASSERT_TRUE(wait_for_uploads());
+  expect_latest_size(first_, file_x_.get_seal().size);
   archive_.get_conditions() = {};
+}
+
+// The counterexample of models/rebuild.m without UNCHECKED_REFUSES_GRANTS.
+TEST_F(ArchiveScheduleTest, SendToOldHostsOutranksTheVersionOfAnAgentOnOtherHosts) {
+  const SimulatedCluster::Backup backup = cluster_.back_up_all_disks();
+  spool_file(read_content(file_y_));
+  ASSERT_TRUE(wait_for_uploads() && wait_for_eviction());
+  archive_.get_conditions().refusal_probability = 1;
+  cluster_.restore_all_disks(backup, /*uses_old_hosts=*/true);
+  EXPECT_FALSE(upload_file(file_x_));
+  archive_.get_conditions() = {};
+  ASSERT_TRUE(wait_for_uploads());
+  expect_latest(first_, file_x_);
+}
+
+// The counterexample of models/rebuild.m with CHECKED_SOURCE_COUNT=1.
+TEST_F(ArchiveScheduleTest, TwoOldDisksRestoreAFileThatTheThirdReplicaHasMissed) {
+  const SimulatedCluster::Backup backup = cluster_.back_up_all_disks();
+  isolate_server(third_, true);
+  ASSERT_TRUE(upload_file(file_x_) && wait_for_eviction());
+  for (const std::size_t index : {first_, second_}) restore_disk(index, *backup[index]);
+  isolate_server(third_, false);
+  ASSERT_TRUE(wait_until_healthy());
+  expect_latest(third_, file_x_);
 }
 
 TEST_F(ArchiveScheduleTest, ServerThatDiesAfterAPowerFailureOfAllSuspendsNoOther) {

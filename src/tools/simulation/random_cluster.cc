@@ -106,13 +106,23 @@ ClusterRunResult run_shape(const ClusterShape& shape) {
       if (timeline.get_random().draw_bool(0.5)) wipe_state(agent, timeline);
     }
     run_audited_load(kRebuildPhaseDuration);
-  } else if (shape.evicts && timeline.get_random().draw_bool(0.3)) {
+  } else if (shape.evicts && timeline.get_random().draw_bool(0.5)) {
     timeline.log_event("every disk is backed up");
-    const SimulatedCluster::Backup backup = cluster.back_up_all_disks();
+    SimulatedCluster::Backup backup = cluster.back_up_all_disks();
     run_audited_load(kBackupAge);
+    if (timeline.get_random().draw_bool(0.5)) {
+      timeline.log_event("some backups are replaced by later ones, and some are lost");
+      const SimulatedCluster::Backup later_backup = cluster.back_up_all_disks();
+      for (std::size_t index = 0; index < backup.size(); ++index) {
+        if (timeline.get_random().draw_bool(0.5)) backup[index] = later_backup[index];
+        if (timeline.get_random().draw_bool(0.15)) backup[index] = nullptr;
+      }
+      run_audited_load(kRebuildPhaseDuration);
+    }
     if (wait_for_export(cluster)) {
-      timeline.log_event("every disk is restored");
-      cluster.restore_all_disks(backup);
+      const bool uses_old_hosts = timeline.get_random().draw_bool(0.5);
+      timeline.log_event(fmt::format("every disk is restored; uses_old_hosts={}", uses_old_hosts));
+      cluster.restore_all_disks(backup, uses_old_hosts);
       run_audited_load(kRebuildPhaseDuration);
     }
   } else if (!cluster.is_single_server() && !cluster.get_damaged_server() &&

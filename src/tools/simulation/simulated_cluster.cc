@@ -202,14 +202,16 @@ SimulatedCluster::Backup SimulatedCluster::back_up_all_disks() {
   return backup;
 }
 
-void SimulatedCluster::restore_all_disks(const Backup& backup) {
+void SimulatedCluster::restore_all_disks(const Backup& backup, bool uses_old_hosts) {
   const std::optional<std::size_t> damaged_index = damaged_server_;
   for (std::size_t index = 0; index < hosts_.size(); ++index) {
     if (!get_server(index).is_running()) continue;
     crash_server(index, CrashKind::kWipe);
     // The backup of a damaged disk may refuse a start.
-    if (!backup.empty() && index != damaged_index)
+    if (!backup.empty() && backup[index] && index != damaged_index) {
       get_server(index).get_disk().restore_snapshot(*backup[index]);
+      if (uses_old_hosts) get_server(index).return_to_old_host();
+    }
     world_.get_scheduler().call_after(draw_log_uniform(random_, 100ms, 3s), [this, index] {
       HAUL_CHECK(start_server(index).has_value());
     });

@@ -93,8 +93,9 @@ class SimulatedCluster {
   void lose_all_disks() { restore_all_disks({}); }
   using Backup = std::vector<std::shared_ptr<const storage::DiskImage>>;
   Backup back_up_all_disks();
-  // Restarts every running server on its disk in `backup`, or on an empty one.
-  void restore_all_disks(const Backup& backup);
+  // Restarts every running server on its disk in `backup`, or on an empty one. With
+  // `uses_old_hosts`, nothing on the hosts shows that the disks are old.
+  void restore_all_disks(const Backup& backup, bool uses_old_hosts = false);
   // Declares that this disk may have lost synced data, which P7 allows of one server at a time.
   void set_damaged_server(std::optional<std::size_t> index) {
     damaged_server_ = index;

@@ -75,6 +75,9 @@ Expected<> SimulatedServer::start_process() {
                                     std::bind_front(&SimulatedClocks::read_unix_seconds, &clocks_),
                                     std::bind_front(&SimulatedClocks::read_raw_clock, &clocks_));
   HAUL_TRY(store);
+  if (std::exchange(is_on_old_host_, false)) {
+    store_position_ = {(*store)->get_store_id(), (*store)->get_change_sequence()};
+  }
   config_.node.may_be_restored = !store_position_ ||
                                  store_position_->first != (*store)->get_store_id() ||
                                  store_position_->second > (*store)->get_change_sequence();

@@ -94,6 +94,8 @@ class SimulatedServer final : private Task {
   void kill_process();
   // Kills the process, and forgets what server::RestoreDetector keeps in shared memory.
   void reboot_host();
+  // The next start finds the evidence of a plain restart, whatever its disk.
+  void return_to_old_host() { is_on_old_host_ = true; }
   // SIGSTOP and SIGCONT. A paused process keeps its input in a bounded buffer.
   void set_paused(bool is_paused);
   SimulatedClocks& get_clocks() { return clocks_; }
@@ -151,6 +153,7 @@ class SimulatedServer final : private Task {
   bool is_paused_ = false;
   std::optional<std::pair<std::uint64_t, std::uint64_t>>
       store_position_;  // Id and change sequence.
+  bool is_on_old_host_ = false;
   std::unique_ptr<Process> process_;
   ScheduledTask task_;
 };

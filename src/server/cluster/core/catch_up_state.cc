@@ -91,7 +91,7 @@ void CatchUpState::note_merge(ServerId peer, SourceStanding source) {
       });
   lacks_archive_check_ =
       lacks_archive_check_ && std::ranges::any_of(own_partitions_, [&](PartitionIndex index) {
-        return is_current(index) && has_only_unchecked_sources(index);
+        return is_current(index) && lacks_checked_sources(index);
       });
   if (stale_count_ > 0) {
     for (const PartitionIndex index : entry->second.partitions) update_partition(index);
@@ -108,15 +108,15 @@ void CatchUpState::note_full_restore(const std::vector<PartitionIndex>& partitio
 
 void CatchUpState::update_unfilled_partitions() {
   std::erase_if(unfilled_partitions_, [&](PartitionIndex index) {
-    return is_current(index) && !has_only_unverified_sources(index);
+    return is_current(index) && !has_only_unverified_sources(index) &&
+           count_verified_sources(index, /*is_checked=*/false) == 0;
   });
   sourceless_partitions_.clear();
   for (const PartitionIndex index : unfilled_partitions_) {
-    if (is_current(index) && std::ranges::all_of(placement_->get_partitions()[index].list_sources(),
-                                                 [&](ServerId source) {
-                                                   return source == self_ ||
-                                                          find_merge(source) != nullptr;
-                                                 })) {
+    if (is_current(index) && has_only_unverified_sources(index) &&
+        std::ranges::all_of(
+            placement_->get_partitions()[index].list_sources(),
+            [&](ServerId source) { return source == self_ || find_merge(source) != nullptr; })) {
       sourceless_partitions_.push_back(index);
     }
   }
@@ -144,15 +144,24 @@ void CatchUpState::update_partition(PartitionIndex index) {
   --stale_count_;
   lacks_history_ |= lacks_history;
   has_unverified_history_ |= has_only_unverified_sources(index);
-  lacks_archive_check_ |= has_only_unchecked_sources(index);
+  lacks_archive_check_ |= lacks_checked_sources(index);
 }
 
-bool CatchUpState::has_only_unchecked_sources(PartitionIndex index) const {
+std::size_t CatchUpState::count_verified_sources(PartitionIndex index, bool is_checked) const {
   const ReplicaSet& replicas = placement_->get_partitions()[index];
-  return std::ranges::all_of(replicas.list_sources(), [&](ServerId source) {
+  return std::ranges::count_if(replicas.list_sources(), [&](ServerId source) {
     const SourceStanding* merge = find_merge(source);
-    return !has_verified_history(merge, index) || merge->needs_archive_check;
+    return has_verified_history(merge, index) && merge->needs_archive_check != is_checked;
   });
+}
+
+bool CatchUpState::lacks_checked_sources(PartitionIndex index) const {
+  return count_verified_sources(index, /*is_checked=*/true) < 2;
+}
+
+bool CatchUpState::has_current_unfilled_partition() const {
+  return std::ranges::any_of(unfilled_partitions_,
+                             std::bind_front(&CatchUpState::is_current, this));
 }
 
 bool CatchUpState::has_only_unverified_sources(PartitionIndex index) const {

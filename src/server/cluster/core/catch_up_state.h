@@ -62,14 +62,16 @@ class CatchUpState {
   [[nodiscard]] bool has_partition_with_unverified_history() const {
     return has_unverified_history_;
   }
-  // The same, but sources with SourceStanding::needs_archive_check do not count either.
+  // Some partition became current with fewer than two checked sources. One may have missed a commit
+  // that the others have lost.
   [[nodiscard]] bool has_partition_without_archive_check() const { return lacks_archive_check_; }
 
-  // Sorted; those that a map change has given to this disk, until it has their history. Its last
-  // manifest key does not cover them. See EARLIER_MAPS in models/rebuild.m.
+  // Sorted; those that a map change has given to this disk, until it has their history. Its
+  // manifest cursors do not cover them. See EARLIER_MAPS in models/rebuild.m.
   [[nodiscard]] const std::vector<PartitionIndex>& get_unfilled_partitions() const {
     return unfilled_partitions_;
   }
+  [[nodiscard]] bool has_current_unfilled_partition() const;
   // Precedes the adoption of the stored map.
   void set_unfilled_partitions(std::vector<PartitionIndex> partitions) {
     unfilled_partitions_ = std::move(partitions);
@@ -99,7 +101,8 @@ class CatchUpState {
   void update_unfilled_partitions();
   [[nodiscard]] bool has_only_blank_sources(const ReplicaSet& replicas) const;
   [[nodiscard]] bool has_only_unverified_sources(PartitionIndex index) const;
-  [[nodiscard]] bool has_only_unchecked_sources(PartitionIndex index) const;
+  [[nodiscard]] bool lacks_checked_sources(PartitionIndex index) const;
+  [[nodiscard]] std::size_t count_verified_sources(PartitionIndex index, bool is_checked) const;
   [[nodiscard]] bool is_stale_gain(PartitionIndex index) const;
   [[nodiscard]] const SourceStanding* find_merge(ServerId peer) const;
   [[nodiscard]] bool has_merged_all(const ReplicaSet& replicas, const ServerList& servers) const;

@@ -201,7 +201,7 @@ std::optional<Error> Context::find_suspension() const {
                  fmt::format("server {} is rebuilding the index from the export target", name)};
   };
   if (condition.is_rebuilding) return describe_rebuild(config.name);
-  for (const ServerId peer : rebuilding_peers) {
+  for (const ServerId peer : recovery.get_rebuilding_peers()) {
     const ServerEntry* server = placement ? placement->find_server(peer) : nullptr;
     if (server != nullptr && server->is_member()) return describe_rebuild(server->name);
   }

@@ -10,9 +10,9 @@
 #include <set>
 #include <vector>
 
-#include "base/recent_table.h"
 #include "server/cluster/core/node_config.h"
 #include "server/cluster/core/peer_links.h"
+#include "server/cluster/core/recovery_state.h"
 #include "server/storage/store.h"
 
 namespace haul::cluster {
@@ -139,16 +139,8 @@ class Context {
   std::vector<PeerMessage> local_messages;  // From this server to itself.
   // Former replicas that have offered the only copy of some version. Reads ask them last.
   std::map<PartitionIndex, std::set<ServerId>> offering_servers;
-  // One that falls silent stays here until it sends again, unless its rebuild is local.
-  std::set<ServerId> rebuilding_peers;
-  std::optional<Error> cluster_mismatch;           // The source of maps names another cluster.
-  bool may_lack_history = config.may_be_restored;  // Until IndexRestoration clears it.
-  // Since this start, it has neither read the recent manifests nor merged from replicas that have.
-  // The cluster may have continued on other hosts.
-  bool needs_archive_check = true;
-  bool is_archive_check_pending = false;  // See IndexRestoration::is_check_pending().
-  // By storage::VersionKeyHash: the attempt that a truck has opened during needs_archive_check.
-  RecentTable<upload::Ordinal> unchecked_ordinals;
+  std::optional<Error> cluster_mismatch;  // The source of maps names another cluster.
+  RecoveryState recovery{config.may_be_restored};
   NodeCounters counters;
   TimePoint next_loss_log_time;
 

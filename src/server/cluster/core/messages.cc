@@ -32,7 +32,7 @@ std::size_t estimate_content_size(const SyncReply& reply) {
 }
 
 std::size_t estimate_content_size(const ChangesReply& reply) {
-  std::size_t size = 0;
+  std::size_t size = 24 * reply.manifest_cursors.size();
   for (const Change& change : reply.changes) size += estimate_size(change.key, change.state);
   return size;
 }

@@ -179,7 +179,8 @@ struct SyncReply {
 struct GrantRequest {
   VersionKey key;  // From make_reservation_key().
   upload::Ordinal ordinal;
-  HAUL_FIELDS(key, ordinal)
+  bool needs_history = false;  // Only the replicas know what `ordinal` must exceed.
+  HAUL_FIELDS(key, ordinal, needs_history)
 };
 
 struct GrantReply {
@@ -202,7 +203,8 @@ struct ChangeCursor {
 struct ChangesRequest {
   ChangeCursor cursor;
   std::optional<VersionKey> after;
-  HAUL_FIELDS(cursor, after)
+  bool needs_manifest_cursors = false;
+  HAUL_FIELDS(cursor, after, needs_manifest_cursors)
 };
 
 struct Change {
@@ -230,8 +232,8 @@ struct SourceStanding {
   std::vector<PartitionIndex> recovered_partitions;
   std::vector<PartitionIndex> current_partitions;
   std::vector<KnownIncarnation> incarnations;
-  bool may_lack_history = false;                    // See catalog::Coordinator.
-  bool needs_archive_check = false;                 // See Context.
+  bool may_lack_history = false;                    // See RecoveryState.
+  bool needs_archive_check = false;                 // The same.
   std::vector<PartitionIndex> unfilled_partitions;  // See CatchUpState.
   HAUL_FIELDS(incarnation, change_sequence, is_blank, recovered_partitions, current_partitions,
               incarnations, may_lack_history, needs_archive_check, unfilled_partitions)
@@ -243,7 +245,8 @@ struct ChangesReply {
   SourceStanding source;            // After the first page, only its incarnation.
   std::vector<Change> changes;
   std::optional<VersionKey> next;
-  HAUL_FIELDS(after, is_refused, source, changes, next)
+  std::vector<catalog::ManifestCursor> manifest_cursors;  // On the first page, if requested.
+  HAUL_FIELDS(after, is_refused, source, changes, next, manifest_cursors)
 };
 
 struct ListRequest {
@@ -258,7 +261,7 @@ struct ListRequest {
 struct ListedCopy {
   VersionKey key;
   CopyStatus copy;
-  upload::Ordinal unchecked_ordinal;  // See Context::unchecked_ordinals.
+  upload::Ordinal unchecked_ordinal;  // See RecoveryState.
   HAUL_FIELDS(key, copy, unchecked_ordinal)
 };
 
@@ -329,16 +332,10 @@ struct ServerCondition {
   bool has_lost_data = false;           // See IndexRestoration.
   std::int64_t unix_seconds = 0;        // Its wall clock.
   std::int64_t clock_lead_seconds = 0;  // See estimate_clock_lead_seconds().
-  std::uint64_t restore_sequence = 0;   // See catalog::Coordinator.
-  bool is_serving_unchecked = false;    // See IndexRestoration.
+  bool is_in_check_period = false;      // See RecoveryState.
+  catalog::ManifestCursor manifest_announcement;
   catalog::ArchiveAnnouncement archive;
 
-  std::uint64_t merge_restore_sequence(std::uint64_t sequence) {
-    // Manifest keys have 14 digits for it.
-    constexpr std::uint64_t kMaxSequence = 50'000'000'000'000;
-    if (sequence <= kMaxSequence) restore_sequence = std::max(restore_sequence, sequence);
-    return restore_sequence;
-  }
   [[nodiscard]] bool shares_cluster(const ServerCondition& other) const {
     return cluster_id && cluster_id == other.cluster_id;
   }
@@ -347,7 +344,7 @@ struct ServerCondition {
   }
   HAUL_FIELDS(cluster_id, map_version, map_fingerprint, is_caught_up, is_rebuilding, is_congested,
               health, is_map_durable, is_rebuild_local, has_lost_data, unix_seconds,
-              clock_lead_seconds, restore_sequence, is_serving_unchecked, archive)
+              clock_lead_seconds, is_in_check_period, manifest_announcement, archive)
 };
 
 // Each keeps its own order, so that replies and small files do not wait behind bulk data.

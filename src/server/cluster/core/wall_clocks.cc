@@ -43,11 +43,6 @@ std::int64_t select_upper_median(const std::vector<std::int64_t>& times) {
 
 }  // namespace
 
-std::int64_t estimate_lower_median_unix_seconds(const Context& context) {
-  const std::vector<std::int64_t> times = list_clock_times(context, /*subtracts_leads=*/false);
-  return times[(times.size() - 1) / 2];
-}
-
 std::int64_t estimate_clock_lead_seconds(const Context& context) {
   const std::int64_t lead_seconds =
       context.store.get_unix_seconds() -

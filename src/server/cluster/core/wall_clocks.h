@@ -6,7 +6,6 @@
 
 namespace haul::cluster {
 
-std::int64_t estimate_lower_median_unix_seconds(const Context& context);
 // How far this server's clock is ahead of a majority of the known clocks; otherwise 0.
 std::int64_t estimate_clock_lead_seconds(const Context& context);
 // The date of a completion or an append. An early one would make a new version old enough to erase,

@@ -325,10 +325,15 @@ void collect_pages(Context& context, const ListRequest& request, const GoalSelec
 }
 
 bool awaits_peer_check(const Context& context) {
-  return !context.condition.is_rebuilding && context.find_suspension() &&
-         std::ranges::any_of(context.rebuilding_peers, [&](ServerId peer) {
-           return context.links.find_link(peer)->get_condition().is_rebuild_local;
-         });
+  if (context.condition.is_rebuilding) return false;
+  const auto is_checking = [&](ServerId peer) {
+    const ServerCondition& condition = context.links.find_link(peer)->get_condition();
+    return context.recovery.get_rebuilding_peers().contains(peer)
+               ? condition.is_rebuild_local
+               : condition.is_in_check_period && !context.is_silent(peer);
+  };
+  return context.condition.is_in_check_period ||
+         std::ranges::any_of(context.links.list_peers(), is_checking);
 }
 
 // A member that starts late may begin its archive check after this server has reported readiness.

@@ -184,9 +184,13 @@ void reserve_ordinal(Context& context, const ingest::ReserveRequest& request,
   if (const std::optional<Error> error = context.find_suspension()) {
     return callback(make_unexpected(*error));
   }
-  context.start_operation(std::make_unique<ReserveOperation>(
-      context, GrantRequest{storage::make_reservation_key(request.truck, request.name), *first},
-      std::move(callback)));
+  // No manifest has a session number.
+  const bool needs_history =
+      request.name.empty() ? request.recorded_epoch == 0 : request.name != upload::kSessionName;
+  GrantRequest grant{storage::make_reservation_key(request.truck, request.name), *first,
+                     needs_history};
+  context.start_operation(
+      std::make_unique<ReserveOperation>(context, std::move(grant), std::move(callback)));
 }
 
 }  // namespace haul::cluster

@@ -9,6 +9,9 @@ constexpr ExponentialBackoff kRefusalBackoff{.first_delay = 10ms, .max_delay = 4
 constexpr Duration kRepeatDelay = 250ms;
 // Beyond its regular merge, one turn of anti-entropy starts this many for missed writes.
 constexpr std::size_t kMaxExtraMergeCount = 8;
+// Frames announce only the streams that are being written. The cursors of the others come with the
+// first few merges after the archive check, and again after this many.
+constexpr std::size_t kManifestCursorMergeInterval = 256;
 // What one pass may take before the server stops vouching for its copies.
 constexpr Duration kMaxPassTime = 2s;
 
@@ -25,6 +28,7 @@ class CatchUp::MergeOperation final : public Operation {
     if (std::exchange(has_started_, true)) return start_next_pass();
     had_fence_ = owner_.state_.has_fence();
     request_.cursor = owner_.metadata_.get_cursor(peer_);
+    request_.needs_manifest_cursors = owner_.is_cursor_merge_due();
     request_page();
   }
 
@@ -38,6 +42,9 @@ class CatchUp::MergeOperation final : public Operation {
       return;
     is_awaited_ = false;
     if (reply->is_refused) return start_timer(kRefusalBackoff.get_delay(refusal_count_++));
+    for (const catalog::ManifestCursor& cursor : reply->manifest_cursors) {
+      owner_.manifest_cursors_.adopt_cursor(cursor);
+    }
     if (!request_.after) {
       source_ = std::move(reply->source);
     } else if (reply->source.incarnation != source_.incarnation) {
@@ -75,6 +82,8 @@ class CatchUp::MergeOperation final : public Operation {
       if (had_fence_ != owner_.state_.has_fence()) return start_next_pass();
       if (owner_.state_.needs_merge(peer_)) recheck_incarnations();
       owner_.state_.note_merge(peer_, std::move(source_));
+      context_.recovery.update_pending_check(owner_.state_, context_.archive != nullptr,
+                                             context_.now);
     }
     if (owner_.state_.needs_merge(peer_)) return start_timer(kRepeatDelay);
     end_merge();
@@ -143,6 +152,11 @@ bool CatchUp::has_merged_recently(TimePoint now) const {
     return !entry.second.is_replica ||
            (entry.second.merge_time >= earliest_time && !context_.is_silent(entry.first));
   });
+}
+
+bool CatchUp::is_cursor_merge_due() {
+  return context_.archive != nullptr && context_.recovery.is_checked() &&
+         checked_merge_count_++ % kManifestCursorMergeInterval < kReplicaCount;
 }
 
 bool CatchUp::start_merge(ServerId peer) {

@@ -4,14 +4,20 @@
 #pragma once
 
 #include "server/cluster/recovery/change_merger.h"
+#include "server/cluster/recovery/manifest_cursor_table.h"
 #include "server/cluster/recovery/node_metadata.h"
 
 namespace haul::cluster {
 
 class CatchUp {
  public:
-  CatchUp(Context& context, CatchUpState& state, NodeMetadata& metadata, ChangeMerger& merger)
-      : context_(context), state_(state), metadata_(metadata), merger_(merger) {}
+  CatchUp(Context& context, CatchUpState& state, NodeMetadata& metadata,
+          ManifestCursorTable& manifest_cursors, ChangeMerger& merger)
+      : context_(context),
+        state_(state),
+        metadata_(metadata),
+        manifest_cursors_(manifest_cursors),
+        merger_(merger) {}
 
   void handle_map_change();
   // Writes may have bypassed this server until now.
@@ -31,18 +37,21 @@ class CatchUp {
     std::optional<TimePoint> merge_time;  // When its latest complete pass began.
   };
 
+  bool is_cursor_merge_due();
   // Returns false if one is running.
   bool start_merge(ServerId peer);
 
   Context& context_;
   CatchUpState& state_;
   NodeMetadata& metadata_;
+  ManifestCursorTable& manifest_cursors_;
   ChangeMerger& merger_;
   std::map<ServerId, Peer> peers_;
   std::set<ServerId> merging_peers_;
   TimePoint missed_write_time_;
   std::optional<std::uint64_t> turn_;
   TimePoint next_turn_time_;
+  std::size_t checked_merge_count_ = 0;
 };
 
 }  // namespace haul::cluster

@@ -11,9 +11,12 @@ void ChangeFeed::handle_request(const Requester& requester, const ChangesRequest
       .after = request.after,
       .is_refused = !metadata_.is_durable(),
       .source = {context_.incarnation, context_.store.get_change_sequence(), metadata_.is_blank()}};
-  reply.source.may_lack_history = context_.may_lack_history;
-  reply.source.needs_archive_check = context_.needs_archive_check;
+  reply.source.may_lack_history = context_.recovery.may_lack_history();
+  reply.source.needs_archive_check = context_.recovery.needs_archive_check();
   if (reply.is_refused) return context_.send_reply(requester, std::move(reply));
+  if (!request.after && request.needs_manifest_cursors) {
+    reply.manifest_cursors = manifest_cursors_.list_cursors();
+  }
   if (!request.after) reply.source.unfilled_partitions = catch_up_state_.get_unfilled_partitions();
   if (!request.after && context_.placement->get_map().find_handoff_server() != nullptr) {
     catch_up_state_.describe_partitions(requester.server, reply.source);

@@ -143,7 +143,8 @@ TEST(RebuildTest, RefusedUploadsDoNotKeepTheirAdmission) {
   EXPECT_TRUE(server.upload_file(0, make_test_file("file", 10)).is_completed);
 }
 
-TEST(RebuildTest, AMemberWithHistoryNeedsAQuorumOnlyForWhatItLacks) {
+TEST(RebuildTest, AMemberWithHistoryNeedsAQuorumOnlyForItsOwnTrucks) {
+  using catalog::RestoreOutcome;
   TestCluster cluster({.server_count = 4});
   const TestFile file = make_test_file("file", 10);
   ASSERT_TRUE(cluster.upload_file(0, file).is_completed);
@@ -152,15 +153,16 @@ TEST(RebuildTest, AMemberWithHistoryNeedsAQuorumOnlyForWhatItLacks) {
   const std::size_t other_index = 6 - replicas[0] - replicas[1] - replicas[2];
   UploadState state = cluster.find_record(replicas[0], file).state;
   const auto restore_state = [&](std::size_t index) {
-    return cluster.wait_for_result<catalog::RestoreOutcome>(
+    return cluster.wait_for_result<RestoreOutcome>(
         std::bind_front(&Node::restore_state, &cluster.get_node(index), file.key, state));
   };
   cluster.isolate_servers({replicas[1], replicas[2]});
-  state.completions.back().is_notified = true;
-  EXPECT_TRUE(restore_state(replicas[0]));
+  EXPECT_EQ(restore_state(replicas[0]), RestoreOutcome::kRestored);
   state = merge_states(state, state.make_tombstone(false));
-  EXPECT_TRUE(restore_state(other_index));
+  EXPECT_EQ(restore_state(other_index), RestoreOutcome::kRestored);
   EXPECT_FALSE(restore_state(replicas[0]));
+  state.manifest = {.revision = 1, .number = 1, .stream = 7};
+  EXPECT_EQ(restore_state(other_index), RestoreOutcome::kUncommitted);
   cluster.get_node(other_index).set_rebuilding(true);
   EXPECT_FALSE(restore_state(other_index));
 }
@@ -185,7 +187,7 @@ TEST(RebuildTest, AManifestOfFormat1KeepsAnEventThatADiskHasNotDelivered) {
   }
 }
 
-TEST(RebuildTest, AReadWaitsForTheEndOfAPeersArchiveCheck) {
+TEST(RebuildTest, AReadWaitsForTheEndOfAnArchiveCheck) {
   const auto archive = std::make_shared<TestArchiveContent>();
   TestCluster cluster({.archive = archive});
   const TestFile file = make_test_file("file", 10);
@@ -194,12 +196,8 @@ TEST(RebuildTest, AReadWaitsForTheEndOfAPeersArchiveCheck) {
   for (std::size_t index = 0; index < 3; ++index) cluster.cut_power(index);
   for (std::size_t index = 0; index < 3; ++index) cluster.start_server(index);
   cluster.run_for(2s);
-  cluster.isolate_servers({2});
   archive->is_down = false;
-  cluster.run_for(1200ms);
-  ASSERT_THAT(cluster.get_node(0).get_status().unready_cause,
-              HasSubstr(cluster.make_entry(2).name + " is rebuilding"));
-  cluster.isolate_servers({});
+  ASSERT_THAT(cluster.get_node(0).get_status().unready_cause, HasSubstr("manifests"));
   EXPECT_TRUE(cluster.read_file(0, file));
 }
 

@@ -1,6 +1,5 @@
 #include "server/cluster/recovery/index_restoration.h"
 
-#include "server/catalog/catalog.h"
 #include "server/cluster/quorum/sync_operation.h"
 #include "server/cluster/recovery/cluster_identity.h"
 
@@ -10,21 +9,6 @@ namespace {
 using catalog::RestoreOutcome;
 
 constexpr Duration kRestorationRetryInterval = 1s;
-// Without progress. An outage of the archive must not stop servers that have their disks.
-constexpr Duration kArchiveCheckTimeout = 5s;
-// Set in the store's metadata from serving without the archive check until the end of a pass.
-constexpr const char* kUncheckedKey = "archive_unchecked";
-
-// True if `local` completed, after every completion in `archived`, with an ordinal that other hosts
-// had used. A merge would apply their tombstone, or their export record, to the later upload.
-bool has_reused_ordinal(const UploadState& local, const UploadState& archived) {
-  if (!local.is_complete()) return false;
-  const storage::Completion& latest = local.completions.back();
-  return latest.attempt.migrated_generation == 0 && latest.attempt <= archived.latest_attempt &&
-         std::ranges::all_of(archived.completions, [&](const storage::Completion& completion) {
-           return completion.unix_seconds < latest.unix_seconds;
-         });
-}
 
 // A manifest of format 1 records no delivery, so its event only counts as delivered.
 bool presumes_delivery(const UploadState& archived) {
@@ -44,69 +28,62 @@ UploadState keep_pending_event(const UploadState& local, UploadState archived) {
   return archived;
 }
 
-bool is_superseded(const UploadState& local, const UploadState& archived) {
-  return has_reused_ordinal(local, archived) && !archived.is_complete() &&
-         archived.is_covered(local.completions.back().attempt);
-}
-
 }  // namespace
 
-void IndexRestoration::commit_unknown_version(const catalog::Version& version,
-                                              const Callback<RestoreOutcome>& callback) {
-  auto commit_version = [this, version,
-                         callback](const Expected<CommittedVersion, SyncFailure>& committed) {
-    if (!committed) return callback(make_unexpected(committed.error().error));
-    if (is_superseded(committed->state, version.state))
-      return callback(RestoreOutcome::kSuperseded);
-    if (has_reused_ordinal(committed->state, version.state)) {
-      return callback(RestoreOutcome::kRestored);
-    }
-    commit_state(context_, version.key, keep_pending_event(committed->state, version.state),
-                 [callback](const Expected<>& result) {
-                   callback(result.map([] { return RestoreOutcome::kRestored; }));
-                 });
-  };
-  read_version(context_, version.key, SyncGoal::kState, std::move(commit_version));
+void IndexRestoration::commit_version(const catalog::Version& version, const Callback<>& callback) {
+  if (!presumes_delivery(version.state) || metadata_.is_blank()) {
+    return commit_state(context_, version.key, version.state, callback);
+  }
+  read_version(context_, version.key, SyncGoal::kState,
+               [this, version, callback](const Expected<CommittedVersion, SyncFailure>& committed) {
+                 if (!committed) return callback(make_unexpected(committed.error().error));
+                 commit_state(context_, version.key,
+                              keep_pending_event(committed->state, version.state), callback);
+               });
 }
 
-// The replicas of other trucks read the same manifests.
-void IndexRestoration::check_archived_version(const catalog::Version& version,
-                                              const Callback<RestoreOutcome>& callback) {
-  if (context_.placement &&
-      !context_.placement->get_replicas(version.key.truck).is_source(context_.self)) {
+// The commit may have missed this replica, whose next backup will skip the manifest. A manifest of
+// format 1 is older than any backup that has a cursor.
+void IndexRestoration::store_version(const catalog::Version& version,
+                                     const Callback<RestoreOutcome>& callback) {
+  if (presumes_delivery(version.state) ||
+      !context_.placement->get_replicas(version.key.truck).contains(context_.self)) {
     return callback(RestoreOutcome::kRestored);
   }
-  auto compare_record = [this, version, callback](const Expected<storage::UploadRecord>& record) {
-    if (record && includes_state(record->state, version.state)) {
-      return callback(RestoreOutcome::kRestored);
-    }
-    if (!record || !catalog::includes_history(record->state, version.state) ||
-        has_reused_ordinal(record->state, version.state) || presumes_delivery(version.state)) {
-      return commit_unknown_version(version, callback);
-    }
-    commit_state(context_, version.key, version.state,
-                 [callback](const Expected<>&) { callback(RestoreOutcome::kRestored); });
+  context_.store.merge_missed_state(
+      version.key, version.state,
+      context_.defer_callback([callback](const Expected<storage::UploadRecord>& record) {
+        callback(
+            record.map([](const storage::UploadRecord&) { return RestoreOutcome::kRestored; }));
+      }));
+}
+
+// The replicas of other trucks read the same manifests. A cursor needs a commit of each entry,
+// since its writer may not have made one yet, except in the time-keyed stream, whose writers have
+// stopped.
+void IndexRestoration::restore_version(const catalog::Version& version,
+                                       const Callback<RestoreOutcome>& callback) {
+  const bool is_full_restore = context_.recovery.is_rebuild_requested() ||
+                               context_.recovery.may_lack_history() || metadata_.is_blank();
+  const bool is_own = !context_.placement ||
+                      context_.placement->get_replicas(version.key.truck).is_source(context_.self);
+  const auto commit_entry = [=, this] {
+    commit_version(version, [=, this](const Expected<>& result) {
+      if (result) return store_version(version, callback);
+      if (is_full_restore || is_own) return callback(make_unexpected(result.error()));
+      callback(RestoreOutcome::kUncommitted);
+    });
   };
-  context_.store.find_record(version.key, context_.defer_callback(std::move(compare_record)));
-}
-
-// Agents repeat no ordinal, and GrantService skips those of epoch 0. That leaves a `send` of a name
-// that an agent has used.
-bool IndexRestoration::may_have_reused_ordinal(const UploadState& archived) const {
-  const upload::Ordinal ordinal = archived.latest_attempt.ordinal;
-  const bool has_step = ordinal.value % (1U << upload::Ordinal::kStepBits) != 0;
-  return ordinal.get_epoch() > 0 && has_step && !context_.store.get_metadata(kUncheckedKey).empty();
-}
-
-bool IndexRestoration::needs_comparison(const UploadState& archived) const {
-  return may_have_reused_ordinal(archived) ||
-         (presumes_delivery(archived) && !metadata_.is_blank());
-}
-
-void IndexRestoration::store_unchecked_flag(bool is_set) {
-  if (is_set != context_.store.get_metadata(kUncheckedKey).empty()) return;
-  context_.store.put_metadata(kUncheckedKey, is_set ? Buffer{1} : Buffer(),
-                              [](const Expected<>&) {});
+  const auto& manifest = version.state.manifest;
+  if (is_full_restore || (manifest && manifest->stream != catalog::kTimeKeyedStream)) {
+    return commit_entry();
+  }
+  if (!is_own) return callback(RestoreOutcome::kRestored);
+  context_.store.find_record(
+      version.key, context_.defer_callback([=](const Expected<storage::UploadRecord>& record) {
+        record&& includes_state(record->state, version.state) ? callback(RestoreOutcome::kRestored)
+                                                              : commit_entry();
+      }));
 }
 
 std::optional<catalog::RestoreScope> IndexRestoration::find_scope() const {
@@ -115,7 +92,8 @@ std::optional<catalog::RestoreScope> IndexRestoration::find_scope() const {
       !catch_up_state_.get_sourceless_partitions().empty()) {
     return catalog::RestoreScope::kAll;
   }
-  if (context_.may_lack_history && catch_up_state_.has_partition_with_unverified_history()) {
+  if (context_.recovery.may_lack_history() &&
+      catch_up_state_.has_partition_with_unverified_history()) {
     return catalog::RestoreScope::kRecent;
   }
   return std::nullopt;
@@ -141,57 +119,41 @@ bool IndexRestoration::lacks_refill() const {
          context_.config.previous_cluster_id == metadata_.get_cluster_id();
 }
 
-bool IndexRestoration::is_check_pending() const {
-  return context_.archive != nullptr && context_.needs_archive_check &&
-         catch_up_state_.has_partition_without_archive_check();
-}
-
-void IndexRestoration::update_check_timeout() {
-  const std::uint64_t count = context_.archive->get_restored_state_count();
-  if (std::exchange(restored_state_count_, count) != count) progress_time_ = context_.now;
-  has_check_timed_out_ |= context_.now - progress_time_ >= kArchiveCheckTimeout;
-  // The wait suspends every member, so one that restarts during the outage must not repeat it.
-  has_check_timed_out_ =
-      has_check_timed_out_ ||
-      std::ranges::any_of(context_.links.list_peers(), [this](ServerId peer) {
-        return context_.links.find_link(peer)->get_condition().is_serving_unchecked;
-      });
-  if (has_check_timed_out_ && !context_.find_suspension() &&
-      !std::exchange(has_served_unchecked_, true)) {
-    store_unchecked_flag(true);
-  }
+void IndexRestoration::update_pending_check() {
+  context_.recovery.update_pending_check(catch_up_state_, context_.archive != nullptr,
+                                         context_.now);
 }
 
 void IndexRestoration::advance_restoration() {
+  RecoveryState& recovery = context_.recovery;
   const std::optional<catalog::RestoreScope> scope = find_scope();
-  if (!scope && !metadata_.is_blank() && !context_.may_lack_history &&
-      !context_.needs_archive_check)
-    return;
+  if (!scope && !metadata_.is_blank() && recovery.is_checked()) return;
+  const bool needs_pass = context_.archive != nullptr && recovery.needs_archive_check() &&
+                          catch_up_state_.has_partition_without_archive_check();
   if (!scope && catch_up_state_.is_caught_up() && !catch_up_state_.get_own_partitions().empty()) {
     accept_history();
-    context_.needs_archive_check = is_check_pending();
+    if (!needs_pass) recovery.mark_checked();
   }
-  if (is_check_pending()) update_check_timeout();
-  if ((!scope && !is_check_pending()) || context_.now < next_attempt_time_) return;
+  if ((!scope && !needs_pass) || context_.now < next_attempt_time_) return;
   next_attempt_time_ = kNever;
   const auto handle_result =
       [this, scope,
        partitions = catch_up_state_.get_sourceless_partitions()](const Expected<>& result) {
-        next_attempt_time_ = context_.now + kRestorationRetryInterval;
+        next_attempt_time_ = context_.now + (result && scope == catalog::RestoreScope::kRecent
+                                                 ? Duration()
+                                                 : kRestorationRetryInterval);
         failure_ = result ? "" : result.error().message;
         if (!result) return;
-        context_.needs_archive_check = false;
-        store_unchecked_flag(false);
+        if (scope != catalog::RestoreScope::kRecent) context_.recovery.mark_checked();
         catch_up_state_.note_full_restore(partitions);
         if (scope) accept_history();
       };
-  context_.archive->restore_index(scope.value_or(catalog::RestoreScope::kRecent),
+  context_.archive->restore_index(scope.value_or(catalog::RestoreScope::kUnread),
                                   context_.defer_callback(handle_result));
 }
 
-// For a blank disk, every manifest is recent.
 void IndexRestoration::accept_history() {
-  context_.may_lack_history = false;
+  context_.recovery.mark_verified();
   // While it is blank, no peer and no later start takes this disk for a source of history.
   if (!metadata_.is_blank() || lacks_refill()) return;
   const bool is_refilled =

@@ -8,14 +8,6 @@ namespace {
 
 // For one key. Reservations that time out are repeated while a blocked disk holds the first.
 constexpr std::size_t kMaxQueuedGrantCount = 64;
-constexpr std::int64_t kStepOriginUnixSeconds = 1'767'225'600;  // 2026-01-01.
-
-// Above the steps that other hosts may have granted for a name before `unix_seconds`, at one each
-// second. The limits are for wrong clocks.
-upload::Ordinal estimate_foreign_ordinal(std::int64_t unix_seconds) {
-  return {kFirstReservedOrdinal.value +
-          std::clamp<std::int64_t>(unix_seconds - kStepOriginUnixSeconds, 1 << 20, 1 << 30)};
-}
 
 }  // namespace
 
@@ -29,7 +21,7 @@ void GrantService::handle_request(const Requester& requester, const GrantRequest
     return context_.send_reply(requester,
                                GrantReply{.ordinal = request.ordinal, .failure = failure});
   }
-  queue->second.push_back({requester, {.ordinal = request.ordinal}});
+  queue->second.push_back({requester, {.ordinal = request.ordinal}, request.needs_history});
   if (is_new) start_grant(queue);
 }
 
@@ -37,6 +29,11 @@ void GrantService::start_grant(Queues::iterator queue) {
   GrantReply& reply = queue->second.front().reply;
   reply.standing = copies_.get_standing(queue->first.truck);
   if (!reply.standing.is_current) return finish_grant(queue, std::nullopt);
+  if (queue->second.front().needs_history && context_.recovery.is_check_pending()) {
+    return finish_grant(queue, Error{ErrorCause::kUnavailable,
+                                     "it has not read the export target since its start, so it "
+                                     "may not know the latest version; see its status"});
+  }
   if (!queue->first.name.empty()) {
     return find_highest_ordinal(context_, queue->first,
                                 [this, queue](const Expected<upload::Ordinal>& highest) {
@@ -53,10 +50,6 @@ void GrantService::start_grant(Queues::iterator queue) {
 
 void GrantService::decide_grant(Queues::iterator queue) {
   GrantReply& reply = queue->second.front().reply;
-  if (context_.is_archive_check_pending && !queue->first.name.empty()) {
-    reply.highest_ordinal =
-        std::max(reply.highest_ordinal, estimate_foreign_ordinal(start_unix_seconds_));
-  }
   if (reply.ordinal <= reply.highest_ordinal) return finish_grant(queue, std::nullopt);
   context_.store.merge_state(
       queue->first, {.reserved_ordinal = reply.ordinal},

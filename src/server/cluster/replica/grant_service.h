@@ -17,6 +17,7 @@ class GrantService {
   struct PendingGrant {
     Requester requester;
     GrantReply reply;
+    bool needs_history = false;
   };
   using Queues = std::map<VersionKey, std::vector<PendingGrant>>;
 
@@ -27,7 +28,6 @@ class GrantService {
   Context& context_;
   const LocalCopies& copies_;
   Queues queues_;
-  std::int64_t start_unix_seconds_ = context_.store.get_unix_seconds();
 };
 
 }  // namespace haul::cluster

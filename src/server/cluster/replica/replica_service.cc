@@ -76,7 +76,7 @@ void ReplicaService::send_sync_reply(const PendingSync& sync, const Expected<Upl
 }
 
 void ReplicaService::handle_request(const Requester& requester, const ListRequest& request) {
-  ListReply reply{.is_archive_check_pending = context_.is_archive_check_pending,
+  ListReply reply{.is_archive_check_pending = context_.recovery.is_check_pending(),
                   .is_archive_unverified =
                       context_.archive != nullptr && !context_.archive->is_identity_verified()};
   for (const PartitionIndex partition :
@@ -93,10 +93,8 @@ void ReplicaService::handle_request(const Requester& requester, const ListReques
       if (!storage::is_reservation_key(record.key) && record.key.name.starts_with(name_prefix) &&
           std::ranges::binary_search(reply.current_partitions,
                                      context_.placement->get_partition(record.key.truck))) {
-        const auto ordinal =
-            context_.unchecked_ordinals.find_value(storage::VersionKeyHash()(record.key));
-        reply.copies.push_back(
-            {record.key, copies_.describe_copy(record), ordinal.value_or(upload::Ordinal{})});
+        reply.copies.push_back({record.key, copies_.describe_copy(record),
+                                context_.recovery.find_unchecked_ordinal(record.key)});
       }
     }
     reply.next = std::move(page->next);

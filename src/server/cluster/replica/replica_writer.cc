@@ -123,10 +123,8 @@ void ReplicaWriter::handle_record(const UploadRecord& record) {
 
 void ReplicaWriter::start_attempt() {
   status_.required_size = services_.copies.get_required_size(record_);
-  if (context_.needs_archive_check &&
-      record_.state.find_completion(attempt_state_.latest_attempt) == nullptr) {
-    context_.unchecked_ordinals.set_value(storage::VersionKeyHash()(get_key()),
-                                          attempt_state_.latest_attempt.ordinal);
+  if (record_.state.find_completion(attempt_state_.latest_attempt) == nullptr) {
+    context_.recovery.record_opening(get_key(), attempt_state_.latest_attempt.ordinal);
   }
   if (!record_.state.is_stopped(attempt_state_.latest_attempt)) {
     // While it is open, the store evicts nothing.

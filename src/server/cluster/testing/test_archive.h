@@ -47,7 +47,6 @@ class TestArchive final : public catalog::Archive {
                       storage::Callback<std::vector<std::string>> callback) override;
   void list_clusters(storage::Callback<std::vector<catalog::ArchivedCluster>> callback) override;
   void restore_index(catalog::RestoreScope scope, storage::Callback<> callback) override;
-  [[nodiscard]] std::uint64_t get_restored_state_count() const override { return 0; }
   [[nodiscard]] bool is_identity_verified() const override { return true; }
 
  private:

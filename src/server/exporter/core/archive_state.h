@@ -21,7 +21,7 @@ enum class ArchivePhase : std::uint8_t {
 enum class IndexPhase : std::uint8_t {
   kComplete,
   kIncomplete,  // This disk may lack the states of some manifests.
-  kStalled,     // The same after a plain restart, but reading them has failed repeatedly.
+  kStalled,     // The same for a disk with history, while reading them fails or takes long.
 };
 
 // The register may change with any frame, so an operation asks again after each quorum read.

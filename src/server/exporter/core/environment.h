@@ -20,6 +20,8 @@ struct ExportStatistics {
   std::uint64_t scrubbed_object_count = 0;
   std::uint64_t lost_object_count = 0;
   std::uint64_t lost_manifest_entry_count = 0;
+
+  std::uint64_t unwritten_manifest_entry_count = 0;
   // Since the completion of the oldest file that waits; 0 if none does.
   std::uint64_t unexported_age_seconds = 0;
   std::uint64_t undelivered_age_seconds = 0;

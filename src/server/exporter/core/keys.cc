@@ -119,6 +119,10 @@ std::string KeyLayout::get_manifest_prefix() const {
   return fmt::format("{}{}/", kManifestDirectory, to_hex(cluster_id));
 }
 
+std::string KeyLayout::get_stream_prefix() const {
+  return fmt::format("{}{}", get_manifest_prefix(), kStreamDirectory);
+}
+
 std::string KeyLayout::get_member_prefix() const {
   return fmt::format("{}{}/", kMemberDirectory, to_hex(cluster_id));
 }

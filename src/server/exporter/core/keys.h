@@ -8,6 +8,8 @@ namespace haul::exporter {
 // Holds the hexadecimal id of the cluster that owns the top level of the archive.
 inline constexpr const char* kOwnerKey = ".haul/cluster-id";
 inline constexpr std::string_view kManifestDirectory = ".haul/index/";
+// Within CLUSTER_ID/ of that directory. It sorts after the time-keyed manifests.
+inline constexpr std::string_view kStreamDirectory = "s/";
 // CLUSTER_ID/TAG, for each server that has ever been a member.
 inline constexpr std::string_view kMemberDirectory = ".haul/members/";
 inline constexpr const char* kFormat1ManifestDirectory = ".haul/manifests/";
@@ -25,6 +27,7 @@ struct KeyLayout {
   // Empty for the owner, and otherwise .clusters/CLUSTER_ID/.
   [[nodiscard]] std::string get_root() const;
   [[nodiscard]] std::string get_manifest_prefix() const;
+  [[nodiscard]] std::string get_stream_prefix() const;
   [[nodiscard]] std::string get_member_prefix() const;
   [[nodiscard]] std::string get_mount_token_prefix() const;
   // See superseded_versions.h.

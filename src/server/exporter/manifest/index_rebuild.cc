@@ -1,35 +1,30 @@
 #include "server/exporter/manifest/index_rebuild.h"
 
+#include <algorithm>
+#include <memory>
+
 #include "server/exporter/manifest/manifest.h"
-#include "server/exporter/manifest/manifest_writer.h"
+#include "server/exporter/manifest/upgrade_cursor.h"
 
 namespace haul::exporter {
-namespace {
 
+using catalog::kTimeKeyedStream;
 using catalog::RestoreScope;
 
-constexpr Duration kStartupGracePeriod = 5s;
-// Each server finds its own later manifests whatever its clock says. This is for those of a server
-// that has joined, or lost its disk, since the backup.
-constexpr std::uint64_t kMaxClockSkewMilliseconds = 60'000;
-
-}  // namespace
-
-IndexRebuild::IndexRebuild(Context& context, const RetryTimer& monitor_timer, TimePoint now)
-    : context_(context), monitor_timer_(monitor_timer) {
+IndexRebuild::IndexRebuild(Context& context)
+    : context_(context), trusts_upgrade_cursor_(!context.target || check_upgrade_cursor(context)) {
   if (!context.target) return;
   if (context.config.rebuild_index) {
     request_pass(RestoreScope::kAll);
   } else if (context.is_single_server) {
-    request_pass(RestoreScope::kRecent);
-    // An empty disk that has never read the archive may be a replacement, whatever ran on it
-    // before.
+    request_pass(RestoreScope::kUnread);
+    // A disk without uploads takes the archive's cluster id. If it has never read the archive, it
+    // may be a replacement, whatever ran on it before.
+    context.archive.set_rebuilding(true);
     const storage::StorageStatistics statistics = context.store.get_statistics();
-    if (statistics.complete_upload_count + statistics.partial_upload_count > 0 ||
-        !context.store.get_metadata(kLastManifestKey).empty()) {
-      grace_end_ = now + kStartupGracePeriod;
-    }
-    context_.archive.set_rebuilding(true);
+    context.archive.set_rebuilding(
+        statistics.complete_upload_count + statistics.partial_upload_count == 0 &&
+        context.coordinator.get_manifest_cursors().empty() && !has_upgrade_cursor(context.store));
   }
 }
 
@@ -40,153 +35,166 @@ void IndexRebuild::restore_index(RestoreScope scope, Callback<> callback) {
   request_pass(scope);
 }
 
-// A page of another pass may be in progress, so list_page() replaces that pass.
+// A step of another pass may be in progress, so run_step() replaces that pass.
 void IndexRebuild::request_pass(RestoreScope scope) {
   if (context_.archive.is_index_complete()) timer_.time = TimePoint{};
-  if (requested_scope_ != RestoreScope::kAll) requested_scope_ = scope;
+  is_full_pass_required_ |= scope == RestoreScope::kAll;
+  requested_scope_ = is_full_pass_required_ ? RestoreScope::kAll : scope;
   context_.archive.set_index_phase(IndexPhase::kIncomplete);
-  // The coordinator suspends itself for recent manifests, and only until it has its history.
-  if (scope != RestoreScope::kAll) return;
-  is_full_pass_required_ = true;
-  grace_end_ = kNever;
-  context_.archive.set_rebuilding(true);
-}
-
-std::string IndexRebuild::get_last_manifest_key() const {
-  const std::string key(to_string_view(context_.store.get_metadata(kLastManifestKey)));
-  return key.starts_with(context_.archive.get_layout().get_manifest_prefix()) ? key : "";
-}
-
-bool IndexRebuild::is_pass_required() const {
-  return is_full_pass_required_ || context_.coordinator.may_lack_history();
+  if (is_full_pass_required_) context_.archive.set_rebuilding(true);
 }
 
 IndexRebuild::Pass IndexRebuild::plan_pass(RestoreScope scope) const {
-  const bool is_owner = context_.archive.get_layout().is_owner;
-  if (scope == RestoreScope::kAll) return {.ends_with_format1 = is_owner};
-  const std::string last_key = get_last_manifest_key();
-  // The manifests of format 1 may be another installation's, and would mark events as delivered.
-  if (last_key.empty()) {
-    return {.is_in_format1 = is_owner && context_.is_single_server && !context_.config.cluster_id,
-            .only_compares_format1 = true};
+  const KeyLayout& layout = context_.archive.get_layout();
+  Pass pass{.scope = scope};
+  if (scope != RestoreScope::kAll) pass.start_cursors = context_.coordinator.get_manifest_cursors();
+  if (scope != RestoreScope::kAll && !pass.start_cursors.contains(kTimeKeyedStream)) {
+    const UpgradeCursor cursor = get_upgrade_cursor(context_);
+    if (trusts_upgrade_cursor_ || scope == RestoreScope::kRecent) {
+      pass.start_cursors[kTimeKeyedStream] = cursor.number;
+      pass.omits_time_keys = !trusts_upgrade_cursor_ && cursor.number > 0;
+    }
+    pass.progress.last_optional_number = cursor.last_number;
+    // The manifests of format 1 may be another installation's, and would mark events as delivered.
+    if (!has_upgrade_cursor(context_.store) && layout.is_owner && context_.is_single_server &&
+        !context_.config.cluster_id) {
+      pass.stage = Stage::kCompareFormat1;
+    }
   }
-  if (context_.is_single_server) return {.last_key = last_key};
-  const std::uint64_t sequence =
-      std::max(get_restore_sequence(context_.store), kMaxClockSkewMilliseconds);
-  return {.last_key = make_manifest_key(context_.archive.get_layout(),
-                                        sequence - kMaxClockSkewMilliseconds, {})};
-}
-
-TimePoint IndexRebuild::get_grace_end() const {
-  const bool has_failed = !timer_.failure.empty() || !monitor_timer_.failure.empty();
-  return grace_end_ != kNever && has_failed ? TimePoint{} : grace_end_;
+  pass.end_cursors = pass.start_cursors;
+  pass.listings = pass.stage == Stage::kStreams
+                      ? ManifestListing::plan_listings(layout, pass.start_cursors)
+                      : std::vector{ManifestListing::plan_format1_listing()};
+  return pass;
 }
 
 TimePoint IndexRebuild::get_next_deadline() const {
-  if (context_.archive.is_index_complete()) return kNever;
-  return std::min(get_grace_end(), context_.archive.is_readable() ? timer_.time : kNever);
+  if (context_.archive.is_index_complete() || !context_.archive.is_readable()) return kNever;
+  return timer_.time;
 }
 
 void IndexRebuild::process(TimePoint now) {
-  if (now >= get_grace_end()) {
-    grace_end_ = kNever;
-    context_.archive.set_rebuilding(false);
-  }
-  if (now >= get_next_deadline()) list_page();
+  if (now >= get_next_deadline()) run_step();
 }
 
-void IndexRebuild::list_page() {
+void IndexRebuild::run_step() {
   timer_.time = kNever;
-  if (const auto scope = std::exchange(requested_scope_, std::nullopt)) pass_ = plan_pass(*scope);
-  if (pass_->is_listed) return restore_keys(pass_->damaged_keys, {});
-  context_.target->list_objects(
-      pass_->is_in_format1 ? kFormat1ManifestDirectory
-                           : context_.archive.get_layout().get_manifest_prefix(),
-      pass_->last_key,
-      context_.defer_callback([this](const Expected<KeyPage>& page) { restore_page(page); }));
-}
-
-void IndexRebuild::restore_page(const Expected<KeyPage>& page) {
-  if (!page) return handle_failure(page.error());
-  restore_keys(select_manifest_keys(*page), *page);
-}
-
-void IndexRebuild::restore_keys(std::vector<std::string> keys, KeyPage page) {
-  if (keys.empty()) return finish_page(page);
-  if (context_.is_single_server) {
-    grace_end_ = kNever;
-    context_.archive.set_rebuilding(true);
+  // Other replicas have read the manifests meanwhile.
+  if (!is_full_pass_required_ && !context_.coordinator.needs_archive_check())
+    return complete_index();
+  if (const auto scope = std::exchange(requested_scope_, std::nullopt)) {
+    pass_ = plan_pass(*scope);
+    // The whole time-keyed stream may take hours.
+    if (scope == RestoreScope::kUnread && !trusts_upgrade_cursor_ &&
+        !pass_->start_cursors.contains(kTimeKeyedStream)) {
+      context_.archive.set_index_phase(IndexPhase::kStalled);
+    }
   }
-  const auto handle_result = [this, page = std::move(page), count = keys.size()](
-                                 const Expected<std::vector<std::string>>& damaged_keys) {
-    if (!damaged_keys) return handle_failure(damaged_keys.error());
-    if (pass_->is_in_format1 && pass_->only_compares_format1) return finish_page(page);
-    pass_->manifest_count += count - damaged_keys->size();
-    if (pass_->is_listed) pass_->damaged_keys.clear();
-    std::ranges::copy(*damaged_keys, std::back_inserter(pass_->damaged_keys));
-    finish_page(page);
+  if (!pass_->listed_keys.empty()) return restore_keys(pass_->listed_keys);
+  std::erase_if(pass_->listings, std::mem_fn(&ManifestListing::is_finished));
+  pass_->listings.empty() ? start_next_stage() : list_pages();
+}
+
+void IndexRebuild::list_pages() {
+  struct Step {
+    std::size_t awaited_count = 0;
+    std::optional<Error> failure;
   };
-  const bool only_compares = pass_->is_in_format1 && pass_->only_compares_format1;
-  // A member with its own disk finds its peers' manifests, whose states it has.
-  const bool is_optional = only_compares || (!context_.is_single_server && !is_pass_required());
-  RestoreOptions options{only_compares ? RestoreMode::kCompare : RestoreMode::kCommit};
-  if (!is_full_pass_required_) options.last_optional_key = get_last_manifest_key();
-  if (is_optional) options.last_optional_key = std::ranges::max(keys);
-  // Only a wrong clock puts an unknown manifest there, and ManifestSweep retries it.
-  if (is_optional && !only_compares) options.last_known_key = get_last_manifest_key();
-  restore_manifests(context_, std::move(keys), std::move(options), pass_->pending_events,
-                    context_.defer_callback(handle_result));
+  const auto step = std::make_shared<Step>(Step{pass_->listings.size()});
+  for (ManifestListing& listing : pass_->listings) {
+    const auto handle_page = [this, step, &listing](const Expected<KeyPage>& page) {
+      if (page) {
+        std::ranges::move(listing.select_keys(*page, pass_->start_cursors),
+                          std::back_inserter(pass_->listed_keys));
+      } else {
+        step->failure = page.error();
+      }
+      if (--step->awaited_count > 0) return;
+      if (step->failure) return handle_failure(*step->failure);
+      timer_.time = TimePoint{};
+    };
+    listing.list_page(*context_.target, context_.defer_callback(handle_page));
+  }
 }
 
-void IndexRebuild::finish_page(const KeyPage& page) {
+void IndexRebuild::restore_keys(std::vector<std::string> keys) {
+  const auto handle_result = [this](const Expected<>& result) {
+    if (!result) return handle_failure(result.error());
+    timer_.time = TimePoint{};
+    const std::vector<std::string> restored_keys = std::exchange(pass_->listed_keys, {});
+    if (pass_->stage == Stage::kDamaged) return finish_pass();
+    timer_.record_success();
+    if (pass_->stage != Stage::kCompareFormat1) pass_->manifest_count += restored_keys.size();
+    if (pass_->stage != Stage::kStreams) return;
+    for (const std::string& key : restored_keys) {
+      const auto [stream, number] = get_manifest_position(key);
+      pass_->end_cursors[stream] = std::max(pass_->end_cursors[stream], number);
+    }
+  };
+  restore_manifests(
+      context_, std::move(keys),
+      pass_->stage == Stage::kCompareFormat1 ? RestoreMode::kCompare : RestoreMode::kCommit,
+      pass_->progress, context_.defer_callback(handle_result));
+}
+
+void IndexRebuild::start_next_stage() {
+  const KeyLayout& layout = context_.archive.get_layout();
   timer_.time = TimePoint{};
-  if (!page.keys.empty()) pass_->last_key = page.keys.back();
-  if (page.is_truncated) return timer_.record_success();
-  if (!pass_->is_in_format1 && !pass_->is_listed) pass_->last_format2_key = pass_->last_key;
-  if (std::exchange(pass_->is_in_format1, false) && pass_->only_compares_format1) {
-    return pass_->last_key.clear();
+  if (pass_->stage == Stage::kCompareFormat1) {
+    pass_->stage = Stage::kStreams;
+    pass_->listings = ManifestListing::plan_listings(layout, pass_->start_cursors);
+  } else if (pass_->stage == Stage::kStreams && pass_->scope == RestoreScope::kAll &&
+             layout.is_owner) {
+    pass_->stage = Stage::kFormat1;
+    pass_->listings = {ManifestListing::plan_format1_listing()};
+  } else {
+    pass_->stage = Stage::kDamaged;
+    finish_pass();
   }
-  if (std::exchange(pass_->ends_with_format1, false)) {
-    pass_->is_in_format1 = true;
-    return pass_->last_key.clear();
-  }
-  pass_->is_listed = true;
-  if (!requested_scope_) finish_pass();
 }
 
 void IndexRebuild::finish_pass() {
-  if (!context_.archive.is_readable()) return;  // The target was just mounted.
+  // The target was just mounted, or another pass replaces this one.
+  if (!context_.archive.is_readable() || requested_scope_) return;
   // Any upload, or any removal, may be in a damaged manifest alone.
-  if (is_pass_required() && !pass_->damaged_keys.empty()) {
+  if (const std::set damaged_keys = std::exchange(pass_->progress.damaged_keys, {});
+      !damaged_keys.empty()) {
+    pass_->listed_keys.assign(damaged_keys.begin(), damaged_keys.end());
     return handle_failure(
         {ErrorCause::kDamaged,
          fmt::format("{} manifests are damaged, such as {}; restore each, or delete it to accept "
                      "that the index may lack its uploads and removals",
-                     pass_->damaged_keys.size(), pass_->damaged_keys.front())});
+                     damaged_keys.size(), *damaged_keys.begin())});
   }
   // An operator expects manifests.
-  if (context_.config.rebuild_index && pass_->manifest_count == 0 &&
-      (!context_.archive.get_external_check() || !context_.archive.get_layout().is_owner)) {
+  const Expected<>& external_check = context_.archive.get_external_check();
+  const KeyLayout& layout = context_.archive.get_layout();
+  if (context_.config.rebuild_index && pass_->scope == RestoreScope::kAll &&
+      pass_->manifest_count == 0 && (!external_check || !layout.is_owner)) {
     requested_scope_ = RestoreScope::kAll;
-    if (!context_.archive.get_external_check())
-      return handle_failure(context_.archive.get_external_check().error());
-    return handle_failure(
-        {ErrorCause::kWrongCluster,
-         fmt::format("the archive has no manifest of cluster {}; see its {}",
-                     to_hex(context_.archive.get_layout().cluster_id), kOwnerKey)});
+    if (!external_check) return handle_failure(external_check.error());
+    return handle_failure({ErrorCause::kWrongCluster,
+                           fmt::format("the archive has no manifest of cluster {}; see its {}",
+                                       to_hex(layout.cluster_id), kOwnerKey)});
   }
-  const Pass pass = *std::exchange(pass_, std::nullopt);
+  if (pass_->manifest_count > 0 || context_.config.rebuild_index) {
+    spdlog::info("the index is rebuilt from {} manifests", pass_->manifest_count);
+  }
+  catalog::ManifestCursors cursors = std::move(pass_->end_cursors);
+  // Even an empty stream gets this cursor, which records that a pass has ended.
+  cursors[kTimeKeyedStream] = std::max<std::uint64_t>(cursors[kTimeKeyedStream], 1);
+  for (const std::uint64_t stream : pass_->progress.uncommitted_streams) cursors.erase(stream);
+  const bool omits_time_keys = pass_->omits_time_keys;
+  if (omits_time_keys) cursors.erase(kTimeKeyedStream);
+  context_.coordinator.merge_manifest_cursors(cursors);
+  complete_index();
+  if (omits_time_keys) request_pass(RestoreScope::kUnread);
+}
+
+void IndexRebuild::complete_index() {
+  pass_.reset();
+  requested_scope_.reset();
   timer_.record_success();
-  if (pass.manifest_count > 0 || context_.config.rebuild_index) {
-    spdlog::info("the index is rebuilt from {} manifests", pass.manifest_count);
-  }
-  // The prefix alone records that a pass has ended.
-  const std::string last_key =
-      std::max(pass.last_format2_key, context_.archive.get_layout().get_manifest_prefix());
-  if (pass.damaged_keys.empty() && last_key > get_last_manifest_key()) {
-    store_last_manifest_key(context_, context_.archive.get_layout(), last_key);
-  }
-  grace_end_ = kNever;
   is_full_pass_required_ = false;
   context_.archive.set_index_phase(IndexPhase::kComplete);
   context_.archive.set_rebuilding(false);
@@ -195,7 +203,8 @@ void IndexRebuild::finish_pass() {
 
 void IndexRebuild::handle_failure(const Error& error) {
   timer_.record_failure("reading the manifests", error, context_.jobs.get_time());
-  if (!is_pass_required() && timer_.consecutive_failure_count > 1) {
+  if (!is_full_pass_required_ && !context_.coordinator.may_lack_history() &&
+      timer_.consecutive_failure_count > 1) {
     context_.archive.set_index_phase(IndexPhase::kStalled);
   }
 }

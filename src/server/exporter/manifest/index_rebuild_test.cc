@@ -1,8 +1,6 @@
 #include <absl/strings/escaping.h>
-#include <gtest/gtest-spi.h>
 
 #include "server/exporter/manifest/manifest.h"
-#include "server/exporter/manifest/manifest_writer.h"
 #include "server/exporter/testing/exporter_fixture.h"
 
 namespace haul::exporter {
@@ -13,20 +11,7 @@ using ::testing::HasSubstr;
 using ::testing::IsEmpty;
 using ::testing::SizeIs;
 
-class RebuildTest : public ExporterFixture {
- protected:
-  // The disk has no record, and starts after `delay` with `last_sequence` in its last manifest key.
-  void restore_backup(std::uint64_t last_sequence, Duration delay) {
-    const std::string key = make_manifest_key(KeyLayout{coordinator_->id}, last_sequence, {});
-    fail_requests("");
-    replace_disk();
-    harness_->get_store().put_metadata(kLastManifestKey, {key.begin(), key.end()},
-                                       [](const Expected<>&) {});
-    run_for(delay);
-    select_fault_ = nullptr;
-    restart_server();
-  }
-};
+using RebuildTest = ExporterFixture;
 
 TEST_F(RebuildTest, RestoresVersionsRemovalsAndDeliveries) {
   TestFile first = export_file(make_test_file("log", 100, 1));
@@ -204,7 +189,7 @@ TEST_F(RebuildTest, ReadsAManifestOfFormat1) {
   std::erase_if(bucket_.objects,
                 [](const auto& object) { return object.first.starts_with(kManifestDirectory); });
   replace_disk();
-  restore_index(catalog::RestoreScope::kRecent);
+  restore_index(catalog::RestoreScope::kUnread);
   EXPECT_THAT(harness_->scan_records({}), IsEmpty());
 
   // A single server waits while its disk lacks the record, and merges nothing.
@@ -241,7 +226,7 @@ TEST_F(RebuildTest, ReadsAFullArchiveThatHasNoOwner) {
   select_fault_ = [](RequestKind kind, const std::string&) {
     return kind == RequestKind::kPut ? make_fault(ErrorCause::kNoSpace) : RequestFault();
   };
-  restore_index(catalog::RestoreScope::kRecent);
+  restore_index(catalog::RestoreScope::kUnread);
 }
 
 TEST_F(RebuildTest, AnEmptyDiskThatHasNeverReadTheArchiveWaitsForIt) {
@@ -259,6 +244,8 @@ TEST_F(RebuildTest, ASingleServerReadsTheManifestsThatItsDiskLacksBeforeItAnswer
   ASSERT_TRUE(harness_->run_until([&] { return !coordinator_->is_rebuilding; }));
   EXPECT_TRUE(get_record(file).state.is_complete());
   export_file(make_test_file("later", 100));
+  const auto [stream, number] = coordinator_->announcement;
+  coordinator_->merge_manifest_cursors({{stream, number}});
   restart_server();
   run_for(1s);
   EXPECT_FALSE(coordinator_->is_rebuilding);
@@ -275,141 +262,15 @@ TEST_F(RebuildTest, ASingleServerWithItsDiskDoesNotWaitForAHangingArchive) {
   EXPECT_FALSE(coordinator_->is_rebuilding);
 }
 
-TEST_F(RebuildTest, AMemberWithItsOwnDiskAwaitsOnlyTheManifestsOfItsLastMinute) {
-  export_file(make_test_file("old", 100));
-  run_for(1min);
-  export_file(make_test_file("recent", 100));
-  restart_server();
-  restore_index(catalog::RestoreScope::kRecent);
-  EXPECT_EQ(exporter_->get_statistics().restored_manifest_count, 2U);  // Its export and its event.
-}
-
-TEST_F(RebuildTest, AMemberThatExportsNothingSkipsOldManifests) {
-  const TestFile file = export_file(make_test_file("log", 100));
-  const storage::UploadState exported_state = get_record(file).state;
-  fail_requests(KeyLayout{coordinator_->id}.get_manifest_prefix());  // Stops the sweep.
-  replace_disk();
-  coordinator_->rank = 1;
-  run_for(10min);
-  ASSERT_TRUE(harness_->merge_state(file.key, exported_state));
-  run_for(1s);
-  select_fault_ = nullptr;
-  restart_server();
-  restore_index(catalog::RestoreScope::kRecent);
-  EXPECT_EQ(exporter_->get_statistics().restored_manifest_count, 0U);
-}
-
-TEST_F(RebuildTest, ManifestSequenceFollowsTheMedianIfTheOwnClockIsSlow) {
-  const auto export_sequence = [&](const std::string& name) {
-    return get_record(export_file(make_test_file(name, 100))).state.manifest.value().sequence;
-  };
-  const std::uint64_t median_seconds = export_sequence("first") / 1000 + 90'000;
-  coordinator_->median_unix_seconds = static_cast<std::int64_t>(median_seconds);
-  EXPECT_EQ(export_sequence("second") / 1000, median_seconds);
-}
-
-TEST_F(RebuildTest, ManifestSequenceStaysWithinTheRestoreRangeOfEveryServer) {
-  const auto export_sequence = [&](const std::string& name) {
-    return get_record(export_file(make_test_file(name, 100))).state.manifest.value().sequence;
-  };
-  const std::uint64_t peer_sequence = export_sequence("first") + 90'000'000;
-  coordinator_->restore_sequence = peer_sequence;
-  EXPECT_GT(export_sequence("second"), peer_sequence);
-  coordinator_->restore_sequence = 0;
-  restart_server();
-  EXPECT_EQ(coordinator_->restore_sequence, peer_sequence);
-}
-
-// An expected failure; see journal/bugs/fast_clocks_hide_manifest_from_restore.md.
-TEST_F(RebuildTest, RestoreReadsTheManifestOfAWriterThatNeverReceivedItsSequence) {
-  const TestFile file = export_file(make_test_file("log", 100));
-  restore_backup(get_record(file).state.manifest.value().sequence + 600'000, 20min);
-  coordinator_->is_history_unverified = true;
-  restore_index(catalog::RestoreScope::kRecent);
-  EXPECT_NONFATAL_FAILURE(EXPECT_TRUE(get_record(file).state.is_complete()), "is_complete");
-  coordinator_->is_history_unverified = false;
-  run_for(1s);
-  EXPECT_TRUE(get_record(file).state.is_complete());
-}
-
-TEST_F(RebuildTest, AMemberRestoresManifestsOfAnyAgeAlthoughOneIsUnreadable) {
-  std::vector<TestFile> files;
-  for (int index = 0; index < 40; ++index) {
-    files.push_back(export_file(make_test_file(std::to_string(index), 100)));
-    if (index % 20 == 0) run_for(20min);
-  }
-  ASSERT_TRUE(remove_file(files.front()));
-  const storage::ManifestReference removal = get_record(files.front()).state.manifest.value();
-  fail_requests("");
-  replace_disk();  // It also resets the clock.
-  run_for(50min);
-  fail_requests(make_manifest_key(KeyLayout{coordinator_->id}, removal.sequence, removal.sha256));
-  restart_server();
-  run_for(1min);
-  for (const TestFile& file : files) EXPECT_TRUE(get_record(file).state.is_complete());
-  select_fault_ = nullptr;
-  run_for(1min);
-  EXPECT_TRUE(get_record(files.front()).state.is_removed());
-}
-
-TEST_F(RebuildTest, CheckAfterARestartReadsTheManifestOfAWriterThatWas20SecondsBehind) {
-  run_for(1s);  // The cluster claims its archive before any member has a restore sequence.
-  const std::uint64_t old_host_sequence =
-      static_cast<std::uint64_t>(harness_->get_store().get_unix_seconds() + 20) * 1000;
-  coordinator_->restore_sequence = old_host_sequence;
-  const TestFile file = export_file(make_test_file("log", 100));
-  restore_backup(old_host_sequence, 1min);
-  restore_index(catalog::RestoreScope::kRecent);
-  EXPECT_TRUE(get_record(file).state.is_complete());
-}
-
-TEST_F(RebuildTest, CheckAfterARestartStartsAtTheMedianTimeIfTheLastKeyWasAhead) {
-  coordinator_->median_unix_seconds = harness_->get_store().get_unix_seconds();
-  run_for(10min);
-  export_file(make_test_file("ahead_of_median", 100));
-  restart_server();
-  restore_index(catalog::RestoreScope::kRecent);
-  EXPECT_GT(exporter_->get_statistics().restored_manifest_count, 0U);
-}
-
-TEST_F(RebuildTest, RestoreStartsAtTheMedianTimeIfTheLastKeyWasAhead) {
-  const TestFile first = export_file(make_test_file("first", 100));
-  const std::uint64_t sequence = get_record(first).state.manifest.value().sequence;
-  std::int64_t restore_seconds = static_cast<std::int64_t>(sequence / 1000) + 90'000;
-  const auto count_restored_entries = [&] {
-    restart_server();
-    coordinator_->is_history_unverified = true;
-    // The median at the time of the restore has reached the last key.
-    coordinator_->median_unix_seconds = restore_seconds;
-    restore_index(catalog::RestoreScope::kRecent);
-    coordinator_->is_history_unverified = false;
-    return exporter_->get_statistics().restored_manifest_count;
-  };
-  const auto entries_per_file = count_restored_entries();
-  ASSERT_GT(entries_per_file, 0U);
-
-  coordinator_->median_unix_seconds = static_cast<std::int64_t>(sequence / 1000);
-  run_for(10min);
-  export_file(make_test_file("ahead_of_median", 100));
-  EXPECT_EQ(count_restored_entries(), 2 * entries_per_file);
-
-  restore_seconds += 90'000;
-  coordinator_->median_unix_seconds = restore_seconds;
-  export_file(make_test_file("at_median", 100));
-  EXPECT_EQ(count_restored_entries(), entries_per_file);
-}
-
-TEST_F(RebuildTest, OnlyARequiredManifestIsAwaitedFromColdStorage) {
+TEST_F(RebuildTest, AManifestThatIsOnlyComparedIsNotAwaitedFromColdStorage) {
   export_file(make_test_file("log", 100));
   bucket_.replace_object(kFormat1ManifestDirectory + std::string("000/0"), {1});
-  select_fault_ = [](RequestKind kind, const std::string& key) {
-    const bool is_cold = kind == RequestKind::kGet && (key.starts_with(kManifestDirectory) ||
-                                                       key.starts_with(kFormat1ManifestDirectory));
+  select_fault_ = [this](RequestKind kind, const std::string& key) {
+    const bool is_cold =
+        kind == RequestKind::kGet && bucket_.objects.contains(key) &&
+        (key.starts_with(kManifestDirectory) || key.starts_with(kFormat1ManifestDirectory));
     return is_cold ? make_fault(ErrorCause::kFailed) : RequestFault();
   };
-  replace_disk();
-  restore_index(catalog::RestoreScope::kRecent);
-
   is_single_server_ = true;
   replace_disk();
   run_for(1min);

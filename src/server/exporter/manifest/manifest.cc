@@ -59,18 +59,28 @@ std::optional<Buffer> repair_manifest(const std::string& key, Bytes damaged) {
   return std::nullopt;
 }
 
-// Sequence numbers are milliseconds, so the two directories change every 28 h and every 100 s.
-std::string make_manifest_key(const KeyLayout& layout, std::uint64_t sequence,
-                              const Sha256Digest& sha256) {
-  return fmt::format("{}{:06}/{:03}/{:014}-{}", layout.get_manifest_prefix(),
-                     sequence / 100'000'000, sequence / 100'000 % 1000, sequence, to_hex(sha256));
+// Subdirectories keep the listings of a directory target short.
+std::string make_manifest_key(const KeyLayout& layout,
+                              const storage::ManifestReference& reference) {
+  const std::uint64_t number = reference.number;
+  const std::string directory = reference.stream == catalog::kTimeKeyedStream
+                                    ? fmt::format("{}{:06}/{:03}", layout.get_manifest_prefix(),
+                                                  number / 100'000'000, number / 100'000 % 1000)
+                                    : fmt::format("{}{:016x}/{:011}", layout.get_stream_prefix(),
+                                                  reference.stream, number / 1000);
+  return fmt::format("{}/{:014}-{}", directory, number, to_hex(reference.sha256));
 }
 
-std::uint64_t get_manifest_sequence(std::string_view key) {
-  key.remove_prefix(key.rfind('/') + 1);
-  std::uint64_t sequence = 0;
-  std::from_chars(key.data(), key.data() + key.size(), sequence);
-  return sequence;
+catalog::ManifestCursor get_manifest_position(std::string_view key) {
+  catalog::ManifestCursor position;
+  if (!key.starts_with(kManifestDirectory)) return position;
+  const char* end = key.data() + key.size();
+  const std::size_t index = key.find(kStreamDirectory, kManifestDirectory.size());
+  if (index != std::string_view::npos) {
+    std::from_chars(key.data() + index + kStreamDirectory.size(), end, position.stream, 16);
+  }
+  std::from_chars(key.data() + key.rfind('/') + 1, end, position.number);
+  return position;
 }
 
 Expected<std::vector<catalog::Version>> parse_manifest(const std::string& key, Bytes manifest) {
@@ -85,10 +95,11 @@ Expected<std::vector<catalog::Version>> parse_manifest(const std::string& key, B
                                                          : decode_tagged<Manifest>(manifest);
   }
   if (!decoded) return make_error(ErrorCause::kDamaged, "manifest {} is damaged", key);
+  const catalog::ManifestCursor position = get_manifest_position(key);
   std::vector<catalog::Version> versions;
   for (ManifestEntry& entry : decoded->entries) {
-    if (auto& reference = entry.state.manifest; reference && reference->sequence == 0) {
-      reference = {reference->revision, get_manifest_sequence(key), sha256};
+    if (auto& reference = entry.state.manifest; reference && reference->number == 0) {
+      reference = {reference->revision, position.number, sha256, position.stream};
     }
     versions.push_back({std::move(entry.key), storage::merge_states(entry.state, {})});
   }

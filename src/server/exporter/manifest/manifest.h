@@ -13,11 +13,10 @@ void append_manifest_entry(Buffer& manifest, const catalog::Version& version);
 // A manifest holds its entries twice, since a damaged one stops a rebuild.
 Buffer duplicate_entries(Bytes entries);
 
-// The keys of one cluster sort by `sequence`, and end with the manifest's SHA-256.
-std::string make_manifest_key(const KeyLayout& layout, std::uint64_t sequence,
-                              const Sha256Digest& sha256);
-// 0 if `key` does not come from make_manifest_key().
-std::uint64_t get_manifest_sequence(std::string_view key);
+// The keys of one stream sort by number, and end with the manifest's SHA-256.
+std::string make_manifest_key(const KeyLayout& layout, const storage::ManifestReference& reference);
+// Its number is 0 if `key` does not come from make_manifest_key().
+catalog::ManifestCursor get_manifest_position(std::string_view key);
 
 // The manifest that `key` names, from either half of `damaged`. Empty if both were altered.
 std::optional<Buffer> repair_manifest(const std::string& key, Bytes damaged);

@@ -33,7 +33,7 @@ class ManifestCheck final : public Operation<std::uint64_t> {
   void start() {
     const std::optional<storage::ManifestReference>& reference = version_.state.manifest;
     if (!reference) return read_state();
-    key_ = make_manifest_key(context_.archive.get_layout(), reference->sequence, reference->sha256);
+    key_ = make_manifest_key(context_.archive.get_layout(), *reference);
     context_.target->get_object(
         key_, 0, kMaxManifestSize, bind_step([this](const Expected<ObjectRange>& range) {
           range ? decode_manifest(range->bytes) : handle_error(range.error());
@@ -77,15 +77,7 @@ class ManifestCheck final : public Operation<std::uint64_t> {
   }
 
   void write_manifest() {
-    manifests_.write_entry(version_, bind_success_step([this](storage::ManifestReference manifest) {
-                             version_.state.manifest = manifest;
-                             commit_reference();
-                           }));
-  }
-
-  void commit_reference() {
-    context_.coordinator.commit_state(version_.key, version_.state,
-                                      bind_success_step([this] { finish(read_size_); }));
+    manifests_.write_entry(version_, bind_success_step([this] { finish(read_size_); }));
   }
 
   Context& context_;

@@ -2,11 +2,8 @@
 
 #include <spdlog/spdlog.h>
 
-#include "server/catalog/catalog.h"
 #include "server/exporter/core/operation.h"
 #include "server/exporter/manifest/manifest.h"
-#include "server/exporter/manifest/superseded_versions.h"
-#include "server/exporter/object/object_write.h"
 
 namespace haul::exporter {
 namespace {
@@ -24,25 +21,37 @@ Expected<std::vector<catalog::Version>> parse_or_repair_manifest(const std::stri
   return parse_manifest(key, *repaired);
 }
 
-class ManifestRestore final : public Operation<std::vector<std::string>> {
+bool is_time_keyed(const std::string& key) {
+  return get_manifest_position(key).stream == catalog::kTimeKeyedStream;
+}
+
+class ManifestRestore final : public Operation<> {
  public:
-  ManifestRestore(Context& context, std::vector<std::string> keys, RestoreOptions options,
-                  PendingEvents& pending_events, ResultCallback callback)
+  ManifestRestore(Context& context, std::vector<std::string> keys, RestoreMode mode,
+                  RestoreProgress& progress, ResultCallback callback)
       : Operation(std::move(callback)),
         context_(context),
         keys_(std::move(keys)),
-        options_(std::move(options)),
-        pending_events_(pending_events) {}
+        mode_(mode),
+        progress_(progress) {}
 
-  void start() { list_markers(""); }
+  void start() {
+    if (progress_.superseded_versions || std::ranges::none_of(keys_, is_time_keyed)) {
+      return send_requests();
+    }
+    list_markers("");
+  }
 
  private:
   void list_markers(const std::string& after) {
-    context_.target->list_objects(
-        layout_.get_superseded_prefix(), after, bind_success_step([this](const KeyPage& page) {
-          for (const std::string& key : page.keys) superseded_versions_.add_marker(key);
-          page.is_truncated ? list_markers(page.keys.back()) : send_requests();
-        }));
+    context_.target->list_objects(layout_.get_superseded_prefix(), after,
+                                  bind_success_step([this](const KeyPage& page) {
+                                    for (const std::string& key : page.keys)
+                                      listed_markers_.add_marker(key);
+                                    if (page.is_truncated) return list_markers(page.keys.back());
+                                    progress_.superseded_versions = std::move(listed_markers_);
+                                    send_requests();
+                                  }));
   }
 
   void send_requests() {
@@ -57,7 +66,7 @@ class ManifestRestore final : public Operation<std::vector<std::string>> {
     }
     if (read_count_ + commit_count_ > 0) return;
     if (failure_) return finish(make_unexpected(*failure_));
-    finish(std::move(damaged_keys_));
+    finish({});
   }
 
   void read_manifest(const std::string& key) {
@@ -77,73 +86,62 @@ class ManifestRestore final : public Operation<std::vector<std::string>> {
       for (catalog::Version& version : *versions) {
         track_pending_events(version, key.starts_with(kFormat1ManifestDirectory));
       }
-      std::erase_if(*versions,
-                    std::bind_front(&SupersededVersions::contains, &superseded_versions_));
+      if (is_time_keyed(key)) {
+        std::erase_if(*versions, std::bind_front(&SupersededVersions::contains,
+                                                 &*progress_.superseded_versions));
+      }
       std::ranges::move(*versions, std::back_inserter(versions_));
     } else if (versions.error().cause == ErrorCause::kNotFound) {
       spdlog::warn("manifest {} was deleted during the rebuild", key);
-    } else if (versions.error().cause == ErrorCause::kDamaged) {
-      damaged_keys_.push_back(key);
-      spdlog::error("cannot restore the uploads of a manifest: {}", versions.error().message);
-    } else if (key <= options_.last_known_key || (versions.error().cause == ErrorCause::kFailed &&
-                                                  key <= options_.last_optional_key)) {
+    } else if (may_skip_manifest(key, versions.error().cause)) {
       spdlog::debug("manifest {} is skipped: {}", key, versions.error().message);
+    } else if (versions.error().cause == ErrorCause::kDamaged) {
+      progress_.damaged_keys.insert(key);
+      spdlog::error("cannot restore the uploads of a manifest: {}", versions.error().message);
     } else {
       failure_ = versions.error();
     }
+  }
+
+  // A read from cold storage fails with kFailed.
+  [[nodiscard]] bool may_skip_manifest(const std::string& key, ErrorCause cause) const {
+    if (mode_ == RestoreMode::kCompare) return cause == ErrorCause::kFailed;
+    const std::uint64_t number = get_manifest_position(key).number;
+    return (cause == ErrorCause::kFailed || cause == ErrorCause::kDamaged) && is_time_keyed(key) &&
+           number > 0 && number <= progress_.last_optional_number;
   }
 
   void track_pending_events(catalog::Version& version, bool is_format1) {
     for (storage::Completion& completion : version.state.completions) {
       const std::uint64_t generation = completion.attempt.migrated_generation;
       if (is_format1) {
-        completion.is_notified = !pending_events_.contains({version.key, generation});
+        completion.is_notified = !progress_.pending_events.contains({version.key, generation});
       } else if (generation != 0 && !completion.is_notified) {
-        pending_events_.emplace(version.key, generation);
+        progress_.pending_events.emplace(version.key, generation);
       }
     }
   }
 
   void restore_version(catalog::Version version) {
     ++commit_count_;
-    if (options_.mode != RestoreMode::kCommit) return compare_version(version);
-    commit_version(std::move(version));
-  }
-
-  void commit_version(catalog::Version version) {
-    // Only a state with a tombstone can be superseded.
-    const std::string marker_key =
-        version.state.removed_attempt.is_set() ? make_superseded_key(layout_, version) : "";
+    if (mode_ == RestoreMode::kCompare) return compare_version(version);
+    const std::uint64_t stream = version.state.manifest ? version.state.manifest->stream : 0;
     context_.coordinator.restore_state(
         std::move(version.key), std::move(version.state),
-        bind_step([this, marker_key](const Expected<catalog::RestoreOutcome>& outcome) {
-          if (outcome == catalog::RestoreOutcome::kSuperseded) return write_marker(marker_key);
-          finish_commit(get_outcome(outcome));
+        bind_step([this, stream](const Expected<catalog::RestoreOutcome>& outcome) {
+          --commit_count_;
+          if (outcome) ++context_.statistics.restored_manifest_count;
+          if (!outcome) failure_ = outcome.error();
+          if (outcome == catalog::RestoreOutcome::kUncommitted) {
+            progress_.uncommitted_streams.insert(stream);
+          }
+          send_requests();
         }));
-  }
-
-  void write_marker(const std::string& key) {
-    store_metadata(context_, key, Payload::create({'\n'}),
-                   bind_step([this](const Expected<StoredObject>& result) {
-                     finish_commit(get_outcome(result));
-                   }));
-  }
-
-  void finish_commit(const Expected<>& result) {
-    --commit_count_;
-    if (result && options_.mode == RestoreMode::kCommit)
-      ++context_.statistics.restored_manifest_count;
-    if (!result) failure_ = result.error();
-    send_requests();
   }
 
   void compare_version(const catalog::Version& version) {
     context_.store.find_record(
         version.key, bind_step([this, version](const Expected<storage::UploadRecord>& record) {
-          if (options_.mode == RestoreMode::kCommitMissing) {
-            const bool is_known = record && catalog::includes_history(record->state, version.state);
-            return is_known ? finish_commit({}) : commit_version(version);
-          }
           --commit_count_;
           if (!record) {
             failure_ = record.error();
@@ -163,29 +161,21 @@ class ManifestRestore final : public Operation<std::vector<std::string>> {
 
   Context& context_;
   std::vector<std::string> keys_;
-  RestoreOptions options_;
-  PendingEvents& pending_events_;
+  RestoreMode mode_;
+  RestoreProgress& progress_;
   KeyLayout layout_{*context_.coordinator.get_cluster_id()};
-  SupersededVersions superseded_versions_;
+  SupersededVersions listed_markers_;
   std::vector<catalog::Version> versions_;
   std::size_t read_count_ = 0;
   std::size_t commit_count_ = 0;
-  std::vector<std::string> damaged_keys_;
   std::optional<Error> failure_;
 };
 
 }  // namespace
 
-void restore_manifests(Context& context, std::vector<std::string> keys, RestoreOptions options,
-                       PendingEvents& pending_events, Callback<std::vector<std::string>> callback) {
-  start_operation<ManifestRestore>(context, std::move(keys), std::move(options), pending_events,
-                                   std::move(callback));
-}
-
-std::vector<std::string> select_manifest_keys(const KeyPage& page) {
-  std::vector<std::string> keys = page.keys;
-  std::erase_if(keys, [](const std::string& key) { return key.ends_with('/'); });
-  return keys;
+void restore_manifests(Context& context, std::vector<std::string> keys, RestoreMode mode,
+                       RestoreProgress& progress, Callback<> callback) {
+  start_operation<ManifestRestore>(context, std::move(keys), mode, progress, std::move(callback));
 }
 
 }  // namespace haul::exporter

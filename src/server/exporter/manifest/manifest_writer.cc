@@ -1,130 +1,128 @@
 #include "server/exporter/manifest/manifest_writer.h"
 
+#include <algorithm>
+
 #include "server/exporter/manifest/manifest.h"
 #include "server/exporter/object/object_write.h"
 
 namespace haul::exporter {
 namespace {
 
-// A manifest with fewer entries than this follows the previous one only after the interval.
+// A token bucket limits the manifests that are not full, so an idle server writes at once.
+constexpr Duration kManifestInterval = 1s;
+constexpr int kBurstManifestCount = 5;
+constexpr Duration kRemovalInterval = 100ms;
 constexpr std::size_t kFullEntryCount = 64;
-constexpr Duration kManifestInterval = 100ms;
-constexpr Duration kLastKeyAdvanceInterval = 10s;
-// Covers the error of the median's estimate.
-constexpr std::uint64_t kMaxSequenceLeadMilliseconds = 5'000;
-// Twice this is within the range that a restored replica reads below its restore sequence.
-constexpr std::uint64_t kMaxSequenceLagMilliseconds = 25'000;
-
-std::uint64_t get_stored_sequence(const storage::MetadataStore& store, const char* name) {
-  return get_manifest_sequence(to_string_view(store.get_metadata(name)));
-}
+// A stream with a failed commit announces nothing further. It is replaced once it has this age, so
+// that an outage of some replicas starts few streams.
+constexpr Duration kMinStreamAge = 1min;
 
 }  // namespace
 
-std::uint64_t get_restore_sequence(const storage::MetadataStore& store) {
-  const std::uint64_t sequence = get_stored_sequence(store, kLastManifestKey);
-  // A server that has not read the manifests of a fast clock writes its own below them.
-  if (store.get_metadata(kMedianManifestKey).empty()) return sequence;
-  return std::min(sequence, get_stored_sequence(store, kMedianManifestKey));
-}
-
-void store_last_manifest_key(Context& context, const KeyLayout& layout, const std::string& key) {
-  const auto put_value = [&](const char* name, const std::string& value) {
-    context.store.put_metadata(name, {value.begin(), value.end()}, [](const Expected<>&) {});
-  };
-  put_value(kLastManifestKey, key);
-  const std::int64_t median_seconds =
-      std::max<std::int64_t>(context.coordinator.estimate_median_unix_seconds(), 0);
-  const std::uint64_t median_sequence = static_cast<std::uint64_t>(median_seconds) * 1000;
-  std::uint64_t restore_sequence = get_manifest_sequence(key);
-  if (restore_sequence > median_sequence + kMaxSequenceLeadMilliseconds) {
-    restore_sequence = median_sequence;
-    put_value(kMedianManifestKey, make_manifest_key(layout, median_sequence, {}));
-  } else if (!context.store.get_metadata(kMedianManifestKey).empty()) {
-    put_value(kMedianManifestKey, "");
-  }
-  const std::uint64_t highest_sequence =
-      context.coordinator.merge_restore_sequence(restore_sequence);
-  if (highest_sequence > restore_sequence + kMaxSequenceLagMilliseconds) {
-    put_value(kHighestRestoreKey, make_manifest_key(layout, highest_sequence, {}));
-  }
-}
-
-ManifestWriter::ManifestWriter(Context& context) : context_(context) {
-  context.coordinator.merge_restore_sequence(std::max(
-      get_restore_sequence(context.store), get_stored_sequence(context.store, kHighestRestoreKey)));
-}
-
 void ManifestWriter::write_entry(catalog::Version version, EntryCallback callback) {
+  const bool is_referenced = callback != nullptr;
+  const bool is_multipart =
+      is_referenced && version.state.get_known_size() > context_.config.part_bytes;
+  append_entry({std::move(version), std::move(callback), is_referenced}).multipart_count +=
+      is_multipart ? 1 : 0;
+}
+
+void ManifestWriter::write_removal(catalog::Version version, EntryCallback callback) {
+  append_entry({std::move(version), std::move(callback)}).has_removal = true;
+}
+
+ManifestWriter::Batch& ManifestWriter::append_entry(Entry entry) {
+  catalog::Version archived = entry.version;
   // A webhook that is configured later must not receive the whole archive after a rebuild.
-  for (storage::Completion& completion : version.state.completions) {
+  for (storage::Completion& completion : archived.state.completions) {
     completion.is_notified |= context_.event_sender == nullptr;
   }
+  entry.revision = archived.state.manifest ? archived.state.manifest->revision + 1 : 1;
+  archived.state.manifest = {entry.revision};
   if (batches_.empty() || batches_.back().manifest.size() > kMaxManifestSize / 4) {
     batches_.emplace_back();
   }
-  const std::uint32_t revision = version.state.manifest ? version.state.manifest->revision + 1 : 1;
-  version.state.manifest = {revision};
-  append_manifest_entry(batches_.back().manifest, version);
-  batches_.back().callbacks.emplace_back(revision, std::move(callback));
+  append_manifest_entry(batches_.back().manifest, archived);
+  ++unwritten_entry_count_;
+  batches_.back().entries.push_back(std::move(entry));
+  return batches_.back();
+}
+
+// A waiting export keeps its slot, and multipart uploads have only `concurrency` of them.
+bool ManifestWriter::is_full(const Batch& batch) const {
+  return batches_.size() > 1 || batch.entries.size() >= kFullEntryCount ||
+         2 * batch.multipart_count >= context_.config.concurrency;
 }
 
 TimePoint ManifestWriter::get_next_deadline() const {
   if (is_writing_ || batches_.empty() || !context_.coordinator.get_cluster_id()) return kNever;
-  return batches_.front().callbacks.size() >= kFullEntryCount ? TimePoint{} : next_write_time_;
+  if (is_full(batches_.front())) return TimePoint{};
+  return std::min(budget_time_, batches_.front().has_removal ? next_removal_time_ : kNever);
 }
 
 void ManifestWriter::process(TimePoint now) {
   if (now < get_next_deadline()) return;
+  budget_time_ =
+      std::clamp(budget_time_, now - (kBurstManifestCount - 1) * kManifestInterval, now) +
+      kManifestInterval;
+  next_removal_time_ = now + kRemovalInterval;
+  if (!stream_ || (stream_->has_failed_commit && now - stream_->start_time >= kMinStreamAge)) {
+    stream_ = std::make_shared<Stream>(Stream{context_.random.draw_u64() | 1, now});
+  }
   Batch batch = std::move(batches_.front());
   batches_.pop_front();
-  is_writing_ = true;
-  next_write_time_ = now + kManifestInterval;
-  advance_sequence();
+  write_batch(std::move(batch));
+}
+
+// No commit follows a failed PUT, so it only leaves a gap in the numbers, whether or not it lands.
+void ManifestWriter::write_batch(Batch batch) {
   const Payload payload = Payload::create(duplicate_entries(batch.manifest));
-  const KeyLayout layout{*context_.coordinator.get_cluster_id()};
-  const std::string key = make_manifest_key(layout, last_sequence_, payload.sha256);
-  store_metadata(context_, key, payload,
-                 [this, layout, key, sha256 = payload.sha256,
-                  callbacks = std::move(batch.callbacks)](const auto& result) {
-                   is_writing_ = false;
-                   for (const auto& [revision, callback] : callbacks) {
-                     if (!callback) continue;
-                     const storage::ManifestReference reference{revision, last_sequence_, sha256};
-                     callback(result.map([&](const StoredObject&) { return reference; }));
-                   }
-                   if (!result) return;
-                   save_last_key(layout, key);
-                 });
+  const storage::ManifestReference reference{.number = ++stream_->last_number,
+                                             .sha256 = payload.sha256,
+                                             .stream = stream_->id,
+                                             .unix_seconds = context_.store.get_unix_seconds()};
+  stream_->unfinished_numbers.insert(reference.number);
+  is_writing_ = true;
+  auto commit_entries = [this, stream = stream_, reference,
+                         entries = std::move(batch.entries)](const Expected<StoredObject>& result) {
+    is_writing_ = false;
+    unwritten_entry_count_ -= entries.size();
+    for (const Entry& entry : entries) {
+      if (result) {
+        commit_entry(stream, entry, reference);
+      } else if (entry.callback) {
+        entry.callback(make_unexpected(result.error()));
+      }
+    }
+    finish_step(*stream, reference.number);
+  };
+  store_metadata(context_, make_manifest_key({*context_.coordinator.get_cluster_id()}, reference),
+                 payload, std::move(commit_entries));
 }
 
-// Equivalent to writing an empty manifest.
-void ManifestWriter::advance_last_key(const storage::UploadRecord& record) {
-  if (!record.state.manifest || is_writing_ || context_.jobs.get_time() < next_advance_time_ ||
-      context_.store.is_disk_full() || !context_.coordinator.get_replica_rank(record.key.truck)) {
-    return;
-  }
-  advance_sequence();
-  save_last_key(context_.archive.get_layout(),
-                make_manifest_key(context_.archive.get_layout(), last_sequence_, {}));
+void ManifestWriter::commit_entry(const std::shared_ptr<Stream>& stream, Entry entry,
+                                  storage::ManifestReference reference) {
+  reference.revision = entry.revision;
+  if (entry.commits_reference) entry.version.state.manifest = reference;
+  stream->unfinished_numbers.insert(reference.number);
+  auto handle_result = [this, stream, reference,
+                        callback = std::move(entry.callback)](const Expected<>& result) {
+    // The number stays unfinished, since the commit may still take effect.
+    stream->has_failed_commit |= !result;
+    if (result) finish_step(*stream, reference.number);
+    if (callback) callback(result.map([&] { return reference; }));
+  };
+  context_.coordinator.commit_state(std::move(entry.version.key), std::move(entry.version.state),
+                                    context_.defer_callback(std::move(handle_result)));
 }
 
-void ManifestWriter::advance_sequence() {
-  next_advance_time_ = context_.jobs.get_time() + kLastKeyAdvanceInterval;
-  // Restored replicas skip the manifests far below their last key, so a slow clock must not set it.
-  const std::int64_t unix_seconds = std::max<std::int64_t>(
-      {context_.store.get_unix_seconds(), context_.coordinator.estimate_median_unix_seconds(), 0});
-  last_sequence_ =
-      std::max({last_sequence_ + 1, get_stored_sequence(context_.store, kLastManifestKey) + 1,
-                static_cast<std::uint64_t>(unix_seconds) * 1000});
-  const std::uint64_t restore_sequence = context_.coordinator.merge_restore_sequence(0);
-  if (last_sequence_ + kMaxSequenceLagMilliseconds < restore_sequence)
-    last_sequence_ = restore_sequence + 1;
-}
-
-void ManifestWriter::save_last_key(const KeyLayout& layout, const std::string& key) {
-  if (!context_.archive.is_index_complete() || context_.coordinator.may_lack_history()) return;
-  store_last_manifest_key(context_, layout, key);
+void ManifestWriter::finish_step(Stream& stream, std::uint64_t number) {
+  std::multiset<std::uint64_t>& numbers = stream.unfinished_numbers;
+  HAUL_CHECK(numbers.contains(number));
+  numbers.erase(numbers.find(number));
+  if (&stream != stream_.get()) return;
+  context_.coordinator.announce_manifest(
+      {stream.id, numbers.empty() ? stream.last_number : *numbers.begin() - 1});
 }
 
 }  // namespace haul::exporter

@@ -1,58 +1,73 @@
-// Writes states to the archive, many to a manifest.
+// Appends states to this process's manifest stream, many to a manifest, and commits each after its
+// manifest is written. See models/manifest_streams.m.
 #pragma once
+
+#include <deque>
+#include <memory>
+#include <set>
+#include <vector>
 
 #include "server/exporter/core/context.h"
 
 namespace haul::exporter {
 
-// The store's metadata holds the key of the last manifest that this disk has written or restored.
-inline constexpr const char* kLastManifestKey = "export_last_manifest";
-// A key with the median clock's time at which kLastManifestKey was stored. It exists only while a
-// fast clock has put kLastManifestKey ahead of that time.
-inline constexpr const char* kMedianManifestKey = "export_median_manifest";
-// A key with the highest restore sequence of any server. It is stored only while that is ahead of
-// this disk's, as after the correction of several fast clocks.
-inline constexpr const char* kHighestRestoreKey = "export_highest_restore";
-
-// A replica that is restored from a backup of `store` skips the manifests far below this sequence.
-std::uint64_t get_restore_sequence(const storage::MetadataStore& store);
-
-// Updates these keys atomically. If this is lost, the next start only reads manifests again.
-void store_last_manifest_key(Context& context, const KeyLayout& layout, const std::string& key);
-
-// Writes one manifest at a time, with ascending keys. Callers limit their waiting entries.
+// Writes one manifest at a time, with ascending numbers. Callers limit their waiting entries.
 class ManifestWriter final : public Task {
  public:
-  explicit ManifestWriter(Context& context);
+  explicit ManifestWriter(Context& context) : context_(context) {}
 
   using EntryCallback = Callback<storage::ManifestReference>;
 
-  // Succeeds once the archive has a verified manifest with `version`. The scrub checks that
-  // manifest if the caller commits the reference. Requires a cluster id.
-  // `callback` is null if no record will reference the manifest.
+  // Succeeds once the archive has a verified manifest with `version`, and `version` is committed
+  // with the reference to it. `callback` is null if no record needs that reference.
   void write_entry(catalog::Version version, EntryCallback callback);
-  // Call it for each changed record. Keeps kLastManifestKey recent while only other servers write
-  // manifests, so that a start does not read all of theirs.
-  void advance_last_key(const storage::UploadRecord& record);
+  // The same for a tombstone or an intent, which does not wait for a batch. The caller commits the
+  // reference, since a full disk has room for it only after the purge.
+  void write_removal(catalog::Version version, EntryCallback callback);
+
+  [[nodiscard]] std::uint64_t get_unwritten_entry_count() const { return unwritten_entry_count_; }
 
   void process(TimePoint now) override;
   [[nodiscard]] TimePoint get_next_deadline() const override;
 
  private:
-  struct Batch {
-    Buffer manifest;
-    std::vector<std::pair<std::uint32_t, EntryCallback>> callbacks;  // With each revision.
+  struct Entry {
+    catalog::Version version;
+    EntryCallback callback;
+    bool commits_reference = false;
+    std::uint32_t revision = 0;
   };
 
-  void advance_sequence();
-  void save_last_key(const KeyLayout& layout, const std::string& key);
+  struct Batch {
+    Buffer manifest;
+    std::vector<Entry> entries;
+    std::size_t multipart_count = 0;
+    bool has_removal = false;
+  };
+
+  struct Stream {
+    std::uint64_t id = 0;
+    TimePoint start_time;
+    std::uint64_t last_number = 0;
+    // A manifest's number, once for its PUT and once for each entry that is not committed.
+    std::multiset<std::uint64_t> unfinished_numbers;
+    bool has_failed_commit = false;
+  };
+
+  Batch& append_entry(Entry entry);
+  [[nodiscard]] bool is_full(const Batch& batch) const;
+  void write_batch(Batch batch);
+  void commit_entry(const std::shared_ptr<Stream>& stream, Entry entry,
+                    storage::ManifestReference reference);
+  void finish_step(Stream& stream, std::uint64_t number);
 
   Context& context_;
   std::deque<Batch> batches_;
+  std::shared_ptr<Stream> stream_;
+  std::uint64_t unwritten_entry_count_ = 0;
   bool is_writing_ = false;
-  TimePoint next_write_time_;
-  TimePoint next_advance_time_;
-  std::uint64_t last_sequence_ = 0;
+  TimePoint next_removal_time_;
+  TimePoint budget_time_;  // Advances by one interval with each manifest.
 };
 
 }  // namespace haul::exporter

@@ -1,5 +1,5 @@
-// Servers that returned to old hosts may have saved a version again under an ordinal that a
-// manifest's tombstone covers. A marker object then makes every later pass skip the earlier states.
+// Release 0.2.1 could save a version again under an ordinal that a time-keyed manifest's tombstone
+// covers. It then wrote a marker object, HASH_OF_THE_KEY-SECONDS, to exclude the earlier states.
 #pragma once
 
 #include <map>
@@ -8,12 +8,9 @@
 
 namespace haul::exporter {
 
-// The key of the marker for the archived state `version`.
-std::string make_superseded_key(const KeyLayout& layout, const catalog::Version& version);
-
 class SupersededVersions {
  public:
-  // Ignores a key that does not come from make_superseded_key().
+  // Ignores a key that is not a marker's.
   void add_marker(std::string_view key);
   // True if the version has a marker, and no completion after those of the marked state.
   [[nodiscard]] bool contains(const catalog::Version& version) const;

@@ -23,8 +23,17 @@ void ScriptedCoordinator::read_versions(upload::VersionKey key, std::optional<Sh
 
 void ScriptedCoordinator::commit_state(upload::VersionKey key, storage::UploadState state,
                                        Callback<> callback) {
+  if (uncommittable_keys.contains(key)) {
+    return callback(make_error(ErrorCause::kUnavailable, "no quorum"));
+  }
   harness_.get_store().merge_state(
       key, state, [callback](const auto& result) { callback(get_outcome(result)); });
+}
+
+void ScriptedCoordinator::merge_manifest_cursors(const catalog::ManifestCursors& cursors) {
+  for (const auto& [stream, number] : cursors) {
+    manifest_cursors[stream] = std::max(manifest_cursors[stream], number);
+  }
 }
 
 void ScriptedCoordinator::merge_archive_register(const catalog::ArchiveRegister& other) {

@@ -35,12 +35,12 @@ class ScriptedCoordinator final : public catalog::Coordinator {
     return false;
   }
   [[nodiscard]] bool may_lack_history() const override { return is_history_unverified; }
-  [[nodiscard]] std::int64_t estimate_median_unix_seconds() const override {
-    return median_unix_seconds.value_or(harness_.get_store().get_unix_seconds());
+  [[nodiscard]] bool needs_archive_check() const override { return !is_checked; }
+  [[nodiscard]] const catalog::ManifestCursors& get_manifest_cursors() const override {
+    return manifest_cursors;
   }
-  std::uint64_t merge_restore_sequence(std::uint64_t sequence) override {
-    return restore_sequence = std::max(restore_sequence, sequence);
-  }
+  void merge_manifest_cursors(const catalog::ManifestCursors& cursors) override;
+  void announce_manifest(const catalog::ManifestCursor& cursor) override { announcement = cursor; }
   void set_rebuilding(bool value) override { is_rebuilding = value; }
   [[nodiscard]] const catalog::ArchiveRegister& get_archive_register() const override {
     return archive.archive_register;
@@ -57,8 +57,10 @@ class ScriptedCoordinator final : public catalog::Coordinator {
   catalog::ClusterId id{1};
   catalog::ArchiveAnnouncement archive;
   std::uint64_t map_version = 1;
-  std::optional<std::int64_t> median_unix_seconds;  // By default, the store's clock.
-  std::uint64_t restore_sequence = 0;
+  catalog::ManifestCursors manifest_cursors;
+  catalog::ManifestCursor announcement;
+  std::set<upload::VersionKey> uncommittable_keys;
+  bool is_checked = false;
   bool is_history_unverified = false;
   bool is_id_known = true;
   bool has_read_quorum = true;

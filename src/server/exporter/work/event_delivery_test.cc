@@ -72,8 +72,14 @@ TEST_F(EventTest, RejectedEventsDelayNoOtherTruck) {
   };
   for (int index = 0; index < 500; ++index) save_file(make_test_file(std::to_string(index), 10));
   for (std::size_t count = 1; count <= 20; ++count) {
-    save_file(make_test_file(std::to_string(count), 10, 1, "valid"));
-    run_for(300ms);
+    const TestFile file = save_file(make_test_file(std::to_string(count), 10, 1, "valid"));
+    // An event follows its manifest, which waits up to 1 s for a batch.
+    const TimePoint deadline = harness_->get_time() + 1100ms;
+    while (!get_record(file).state.archived_attempt.is_set()) {
+      ASSERT_LT(harness_->get_time(), deadline);
+      run_for(10ms);
+    }
+    run_for(100ms);
     EXPECT_THAT(webhook_->accepted_events, SizeIs(count));
   }
   EXPECT_THAT(exporter_->get_statistics().webhook_failure, HasSubstr("truck 'truck'"));

@@ -134,14 +134,14 @@ class IntentExecution final : public Operation<UploadState> {
   // deletion can make room in a full archive.
   void write_manifest(std::function<void()> next_step) {
     if (!get_state().manifest && get_state().exports.empty()) return next_step();
-    manifests_.write_entry(committed_.version,
-                           bind_step([this, next_step = std::move(next_step)](
-                                         const Expected<storage::ManifestReference>& manifest) {
-                             if (manifest) committed_.version.state.manifest = *manifest;
-                             if (manifest || manifest.error().cause == ErrorCause::kNoSpace)
-                               return next_step();
-                             finish(make_unexpected(manifest.error()));
-                           }));
+    manifests_.write_removal(committed_.version,
+                             bind_step([this, next_step = std::move(next_step)](
+                                           const Expected<storage::ManifestReference>& manifest) {
+                               if (manifest) committed_.version.state.manifest = *manifest;
+                               if (manifest || manifest.error().cause == ErrorCause::kNoSpace)
+                                 return next_step();
+                               finish(make_unexpected(manifest.error()));
+                             }));
   }
 
   void delete_next_object() {

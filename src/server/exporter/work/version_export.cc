@@ -134,14 +134,8 @@ class VersionExport final : public Operation<> {
     if (state.is_complete()) state.archived_attempt = state.completions.back().attempt;
     manifests_.write_entry(version_, bind_success_step([this](storage::ManifestReference manifest) {
                              version_.state.manifest = manifest;
-                             commit_record();
+                             check_object();
                            }));
-  }
-
-  void commit_record() {
-    context_.coordinator.commit_state(
-        record_.key, version_.state,
-        context_.defer_callback(bind_success_step([this] { check_object(); })));
   }
 
   void check_object() {
@@ -174,8 +168,7 @@ class VersionExport final : public Operation<> {
                                context_.coordinator.get_replica_rank(record_.key.truck) <= 0U;
     const bool has_evidence =
         !may_be_writer && object_->is_copy && state.is_complete() && state.manifest &&
-        state.manifest->revision == 1 &&
-        is_within(static_cast<std::int64_t>(state.manifest->sequence / 1000), kMaxEvidenceAge) &&
+        state.manifest->revision == 1 && is_within(state.manifest->unix_seconds, kMaxEvidenceAge) &&
         is_within(state.completions.front().unix_seconds, kMaxUnreadObjectAge);
     return has_evidence ? CheckDepth::kTag : CheckDepth::kContent;
   }

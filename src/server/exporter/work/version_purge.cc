@@ -108,10 +108,10 @@ class VersionPurge final : public Operation<std::vector<std::string>> {
     }
     plan_ = plan_deletion(layout_, committed_, findings_);
     if (get_state().purged_attempt >= get_state().removed_attempt) return delete_next_object();
-    manifests_.write_entry(committed_.version,
-                           bind_step([this](const Expected<storage::ManifestReference>& manifest) {
-                             handle_manifest(manifest);
-                           }));
+    manifests_.write_removal(
+        committed_.version, bind_step([this](const Expected<storage::ManifestReference>& manifest) {
+          handle_manifest(manifest);
+        }));
   }
 
   // The target is not external. It is still the archive if it was moved with its objects.
@@ -135,12 +135,12 @@ class VersionPurge final : public Operation<std::vector<std::string>> {
   }
 
   void write_deferred_manifest() {
-    manifests_.write_entry(committed_.version,
-                           bind_step([this](const Expected<storage::ManifestReference>& manifest) {
-                             if (manifest) changes_.manifest = *manifest;
-                             if (!manifest) failure_ = manifest.error();
-                             commit_changes();
-                           }));
+    manifests_.write_removal(
+        committed_.version, bind_step([this](const Expected<storage::ManifestReference>& manifest) {
+          if (manifest) changes_.manifest = *manifest;
+          if (!manifest) failure_ = manifest.error();
+          commit_changes();
+        }));
   }
 
   // One locked object does not keep the others. The prefixes come last, since a repeated purge

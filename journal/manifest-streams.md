@@ -1,0 +1,92 @@
+# Manifest streams
+
+**Problem.** Manifests were keyed by time, and a restored or restarted replica read those from a minute before its last one. Wrong clocks hid
+manifests, and seven patches (median keys, restore sequences in frames, a sweep of all manifests after each start) still left
+[a wrong answer](bugs/fast_clocks_hide_manifest_from_restore.md). Servers that served while the archive was down could
+[reuse ordinals](bugs/old_hosts_return_stale_versions.md), which three more patches only narrowed. A study of 0.2.1 measured 1.03 manifests per file at
+3.1 files/s, 38 GETs/s per server for the sweep, and uploads that stopped for 42 to 45 s when three of nine servers restarted beside a slow archive.
+
+## Design
+
+- Each process writes `.haul/index/CLUSTER_ID/s/STREAM/THOUSANDS/NUMBER-SHA256`, with a random stream id and one PUT at a time.
+- The writer commits each entry **after** its PUT, and its frames announce the highest number up to which all are committed. A checked disk stores
+  announcements as cursors, one metadata key per stream, and receives those of finished streams with its merges. A backup with a cursor is therefore
+  later than those commits, and no clock is involved.
+- A failed PUT leaves a gap. Nothing is committed for it, so no reader waits for a number. A failed commit may still take effect, so its stream
+  announces nothing more; a new stream starts, at most once a minute.
+- `RecoveryState` owns the standing: unverified, unchecked or checked. An unchecked replica reads beyond its cursors unless **two** others are checked.
+  Meanwhile it grants no name ordinal and no epoch to an agent without state, and suspends nothing. Ordinals are never reused, so the code that
+  detected reuse is gone, with the 5 s timeout, the estimated ordinals and the writing of superseded markers. Stored markers still apply.
+
+| Option | Verdict |
+|---|---|
+| Announce after the PUT, with the commit before it | A writer that spans a restore announces a state that the restore has lost (`COMMIT_AFTER_PUT=false`) |
+| One stream per server name, continued after a restart | No finished streams, but a new disk must list the stream's end before it exports, and an archive that has lost that end makes it reuse numbers below other disks' cursors |
+| Retry a failed commit within the stream | Needs a bound on memory, and then a new stream anyway |
+| Adopt a cursor only after merging from every peer | Sound with one checked source, but delays cursors by an anti-entropy cycle, 40 s with 40 servers |
+| Read the archive after every restart of one server | The study's simulation does this. A rolling restart would then need the archive |
+
+## What the models changed
+
+The study's simulation had every replica read, and no handoffs. `models/manifest_streams.m` and `models/rebuild.m` found three more rules:
+
+1. **Two checked sources** (`CHECKED_SOURCE_COUNT=1`). A replica that missed a commit still stores its cursor. If the other two are restored and it
+   finishes first, they would skip their own reads. This also removes the manual's case "two replicas are old, and the third had missed commits".
+   Its cost: two simultaneous restarts during an outage of the archive make `send` and queries wait, where it took three.
+2. **The reader stores what it reads** (`READER_STORES_ENTRY=false`). My first design only committed it. The commit can miss the reader, and after a
+   second restore two checked replicas lacked the entry.
+3. **A handoff fills a disk only from checked sources** (`FILL_ONLY_FROM_CHECKED=false`). A new replica's cursors say nothing about its new partition.
+
+A read commits the entries of other servers' trucks too, since cursors travel between servers. If such a commit fails, the check still ends, but that
+stream's cursor stays. `rebuild.m` also holds with `OLD_HOSTS=true` and two faults (389,990 states), and with `EARLIER_MAPS=true FAULT_LIMIT=1 FILE_COUNT=2`
+(158,382); `checks.txt` omits both for their time.
+
+## Batches
+
+A token bucket allows one manifest a second, with a burst of five, so an idle server does not wait. A manifest is written at once with 64 entries,
+or when half of the multipart slots wait for it; without that rule, large files would be limited to `concurrency` a second. A tombstone waits at most 100 ms.
+Under load, an event and an eviction come up to 1 s later than before.
+
+One server with a webhook, an S3 stub that takes 20 ms, 10 kB files for 60 s; two runs each on a loaded machine, medians of five for the times:
+
+| | 0.2.1 | Streams |
+|---|---|---|
+| Manifests per file at 30 files/s | 0.339, 0.332 | 0.035, 0.036 |
+| Idle: from the end of `send` to its event, ms | 67, 65 | 64, 61 |
+| Idle: `remove`, ms | 240, 251 | 257, 272 |
+| At 30 files/s: `remove`, ms | 365, 400 | 234, 234 |
+
+## The upgrade
+
+Time-keyed manifests are stream 0, whose numbers are their times. The study reads them whole, but uploads must not wait for that.
+
+| Disk of an earlier release | Reads, once |
+|---|---|
+| A single server | From its last key; its times always ascended |
+| A member that was only restarted | From a minute before its last key, as 0.2.1 did |
+| A member that may be a backup, as after a reboot | That minute; then agents upload and exports run, while `send` and queries wait for all the rest |
+
+With a million time-keyed manifests (copies of one, so the index stayed small) and three servers, one run each: after a plain upgrade an agent had saved
+a file 0.5 s after the start and `send` after 0.6 s, with 27 GETs and listings. After a reboot the agent took 1.1 s. The three servers then read 2,900
+manifests a second together, the stub's limit, so `send` and queries would have waited 17 minutes. Letting them pass would keep the old wrong answer.
+
+Not covered, since only a read of everything at every upgrade could: disks of an earlier release that return to hosts that were never rebooted, when
+wrong clocks have also hidden a manifest of that release. Nor is an ordinal that 0.2.1 reused and had not yet compared with the archive when it was stopped.
+
+## The checkpoint (not built)
+
+The streams are the log, and catalog segments with their roots will be its checkpoint.
+
+- A check costs one LIST for stream 0, and at most one for each stream **that still has objects**, in 16 concurrent ranges from eight streams on. It
+  skips from key to cursor and never iterates over the cursors, so deleted streams cost nothing. Until then, 40 servers with weekly restarts add 2,000
+  requests a year to a check, 130 in each range. Nothing depends on consecutive numbers or on a stream's first manifest.
+- A manifest is *covered* once the root of each of its entries' trucks includes that entry, or a later manifest does. The writer knows its trucks; for
+  a finished stream, the first replica of the partition that its id hashes to reads them. Whoever deletes must go in ascending order, and first copy the
+  few uncovered entries, such as undelivered events, into its own stream. That also bounds how long an erased name stays.
+- A backup's cursor can lie below deleted manifests. So the deleter first writes `.haul/index/CLUSTER_ID/horizons/STREAM-NUMBER`, and a check lists
+  the horizons **after** the streams: with a cursor below one, it reads the roots of its trucks. A manifest that vanishes between LIST and GET is then covered too.
+- Horizons of wholly deleted streams are folded into one numbered summary object. A disk stores the highest summary that it has checked, as one more
+  cursor, and drops the cursors of the streams in it. A disk with an older summary reads its roots. This bounds the cursors, now limited to 100,000.
+- A record's `ManifestReference` may then name a deleted manifest, so the scrub must accept a root that includes the record.
+
+None of this section is model-checked.

@@ -1,0 +1,53 @@
+#include "server/exporter/manifest/upgrade_cursor.h"
+
+#include <algorithm>
+#include <string>
+
+#include "server/exporter/manifest/manifest.h"
+
+namespace haul::exporter {
+namespace {
+
+// In the store's metadata. Earlier releases wrote the first two, as manifest keys.
+constexpr const char* kLastManifestKey = "export_last_manifest";
+constexpr const char* kMedianManifestKey = "export_median_manifest";
+constexpr const char* kUnverifiedUpgradeKey = "export_unverified_upgrade";
+// Members of those releases wrote no manifest this far below a time that another one had stored.
+constexpr std::uint64_t kMaxSkewMilliseconds = 60'000;
+
+std::uint64_t get_stored_number(const Context& context, const char* name) {
+  const std::string key(to_string_view(context.store.get_metadata(name)));
+  const catalog::ManifestCursor position = get_manifest_position(key);
+  return key.starts_with(context.archive.get_layout().get_manifest_prefix()) &&
+                 position.stream == catalog::kTimeKeyedStream
+             ? position.number
+             : 0;
+}
+
+}  // namespace
+
+bool has_upgrade_cursor(const storage::MetadataStore& store) {
+  return !store.get_metadata(kLastManifestKey).empty();
+}
+
+// A single server has read the later manifests before it wrote one, so its times always ascend.
+UpgradeCursor get_upgrade_cursor(const Context& context) {
+  const std::uint64_t last_number = get_stored_number(context, kLastManifestKey);
+  if (context.is_single_server) return {last_number, last_number};
+  const std::uint64_t median_number = get_stored_number(context, kMedianManifestKey);
+  const std::uint64_t number =
+      std::min(last_number, median_number > 0 ? median_number : UINT64_MAX);
+  return {last_number, number - std::min(number, kMaxSkewMilliseconds)};
+}
+
+bool check_upgrade_cursor(Context& context) {
+  if (!context.store.get_metadata(kUnverifiedUpgradeKey).empty()) return false;
+  if (context.is_single_server || !context.coordinator.may_lack_history() ||
+      !has_upgrade_cursor(context.store)) {
+    return true;
+  }
+  context.store.put_metadata(kUnverifiedUpgradeKey, {1}, [](const Expected<>&) {});
+  return false;
+}
+
+}  // namespace haul::exporter

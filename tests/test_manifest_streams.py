@@ -1,0 +1,104 @@
+"""What the first start after an upgrade, and a restart with a slow archive, wait for."""
+
+import pytest
+
+from harness.agents import save_through_agent
+from harness.export_checks import check_downloads, export_files, make_config, write_files
+from harness.ingest_tier import IngestTier
+from harness.releases import get_previous_binary
+from harness.s3_stub import S3Stub, make_error
+from test_archive import remove_file, run_get
+from test_archive_identity import (find_restart_evidence, use_other_hosts,
+                                   wait_for_archive_check)
+
+OLD_MANIFEST_COUNT = 3000
+
+
+def list_manifest_keys(stub):
+    return sorted(key for key in list(stub.objects) if key.startswith(".haul/index/"))
+
+
+def backdate_key(key, milliseconds):
+    prefix, _, _, name = key.rsplit("/", 3)
+    number, sha256 = int(name.split("-")[0]) - milliseconds, name.split("-")[1]
+    return f"{prefix}/{number // 10**8:06}/{number // 10**5 % 1000:03}/{number:014}-{sha256}"
+
+
+def start_previous_release(testbed, stub, server_count):
+    """Returns the tier, after an agent's upload, and the keys of many old manifests."""
+    testbed.binary = get_previous_binary()
+    tier = IngestTier(testbed, make_config(stub), server_count)
+    save_through_agent(tier, write_files(testbed, {"first": 1000}))
+    tier.wait_for_metric("exported_uploads", server_count)
+    tier.wait_for_metric("stored_bytes", 0)
+    key = list_manifest_keys(stub)[0]
+    old_keys = {backdate_key(key, 3_600_000 + 100 * index) for index in range(OLD_MANIFEST_COUNT)}
+    stub.objects.update(dict.fromkeys(old_keys, stub.objects[key]))
+    # Each server stores its last manifest key at the end of this start's check.
+    tier.restart_with_config(make_config(stub))
+    export_files(tier, {"second": 1000})
+    return tier, old_keys
+
+
+def refuse_keys(stub, keys):
+    stub.intercept_request = lambda request: (
+        make_error(503, "SlowDown") if request.key in keys else None)
+
+
+@pytest.mark.parametrize("server_count, reboots", [(1, False), (1, True), (3, False)])
+def test_nothing_waits_for_the_old_manifests_after_an_upgrade(testbed, server_count, reboots):
+    new_binary, stub = testbed.binary, S3Stub(testbed)
+    tier, old_keys = start_previous_release(testbed, stub, server_count)
+    evidence_paths = [find_restart_evidence(server) for server in tier.servers]
+    assert [server.process.stop() for server in tier.servers] == [0] * server_count
+    for path in evidence_paths if reboots else []:
+        path.unlink()
+    refuse_keys(stub, old_keys)
+    testbed.binary = new_binary
+    tier.start()
+    check_downloads(tier.servers[0], export_files(tier, {"new": 1000}))
+    wait_for_archive_check(tier)
+
+
+def test_possible_backups_of_the_previous_release_take_uploads_and_read_every_manifest(testbed):
+    new_binary, stub = testbed.binary, S3Stub(testbed)
+    tier, old_keys = start_previous_release(testbed, stub, 3)
+    files = export_files(tier, {"removed": 1000})
+    with use_other_hosts(testbed, tier):
+        earlier_keys = set(list_manifest_keys(stub))
+        assert remove_file(tier.servers[0], files).returncode == 0
+        evidence_paths = [find_restart_evidence(server) for server in tier.servers]
+    for path in evidence_paths:
+        path.unlink()
+    # As if the writer's clock had been slow.
+    for key in set(list_manifest_keys(stub)) - earlier_keys:
+        stub.objects[backdate_key(key, 1_800_000)] = stub.objects.pop(key)
+    refuse_keys(stub, old_keys)
+    testbed.binary = new_binary
+    for name in ("new", "after_restart"):
+        tier.restart_with_config(make_config(stub))
+        save_through_agent(tier, write_files(testbed, {name: 1000}))
+        tier.wait_for_metric("stored_bytes", 0)
+        assert run_get(tier.servers[0], "removed").returncode == 75
+    refuse_keys(stub, set())
+    wait_for_archive_check(tier)
+    assert run_get(tier.servers[0], "removed").returncode == 3
+    refuse_keys(stub, old_keys)
+    tier.restart_with_config(make_config(stub))
+    wait_for_archive_check(tier)
+
+
+@pytest.mark.parametrize("server_count", [1, 3])
+def test_an_agent_uploads_while_restarted_servers_wait_for_a_slow_archive(testbed, server_count):
+    stub = S3Stub(testbed)
+    tier = IngestTier(testbed, make_config(stub), server_count)
+    save_through_agent(tier, write_files(testbed, {"first": 1000}))
+    tier.wait_for_metric("exported_uploads", server_count)
+    tier.kill()
+    stub.get_delay_s = lambda request: 3600
+    for server in tier.servers:
+        server.start()
+    files = write_files(testbed, {"later": 1000})
+    save_through_agent(tier, files)
+    check_downloads(tier.servers[0], files)
+    assert run_get(tier.servers[0], "absent").returncode == 75
