@@ -92,7 +92,8 @@ rule "copy the object" has_object[OLD] & !is_confirmed() & forall s: Server do !
 ==> begin has_object[NEW] := true; end;
 
 ruleset s: Server do alias server: servers[s] do
-  rule "restart with the other location" true ==> begin
+  -- A server without records only passes and reads, so it never returns to OLD.
+  rule "restart with the other location" server.is_replica | server.location = OLD ==> begin
     server.location := 1 - server.location; server.has_written := false;
   end;
 
@@ -157,7 +158,7 @@ ruleset s: Server do alias server: servers[s] do
 
   -- Any earlier register and state. An empty disk and a backup from before the export have no record of the object.
   ruleset register: Register; state: State do
-    rule "restore the disk" restore_count < RESTORE_LIMIT & register <= server.register & state <= server.state
+    rule "restore the disk" server.is_replica & restore_count < RESTORE_LIMIT & register <= server.register & state <= server.state
       & exists r: Server do r != s & (servers[r].has_copy | servers[r].state != SAVED) end
     ==> begin
       restore_count := restore_count + 1;
@@ -177,9 +178,10 @@ ruleset s: Server do alias server: servers[s] do
   end;
 end; end;
 
-rule "restore all disks" RESTORE_ALL_DISKS & !is_removed() & forall s: Server do servers[s].location = OLD end ==> begin
+rule "restore all disks" RESTORE_ALL_DISKS & !is_removed() ==> begin
   for s: Server do
-    servers[s].register := UNMOVED; servers[s].has_passed := false; servers[s].has_written := false;
+    servers[s].location := OLD; servers[s].register := UNMOVED;
+    servers[s].has_passed := false; servers[s].has_written := false;
   end;
 end;
 

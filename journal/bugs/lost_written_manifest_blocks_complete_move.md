@@ -1,4 +1,4 @@
-# A manifest that the scrub had replaced blocks a complete move (open)
+# A manifest that the scrub had replaced blocks a complete move
 
 **Found by.** Independent test of [the fix for a move to another service](move_to_other_service_accepts_outdated_copy.md), which introduced it.
 
@@ -8,4 +8,6 @@
 
 **Failed attempt.** Requiring the manifest only while one of the member's records references it (b1a732f) [accepted an outdated copy](remove_during_move_loses_file.md), and was undone.
 
-**Test.** The expected failure of `test_a_manifest_that_the_scrub_has_replaced_does_not_block_a_move`.
+**Fix.** [The location is a replicated register](../archive-location.md), and `haul archive verify` checks every record.
+
+**Test.** `test_a_complete_copy_passes_after_the_archive_was_restored_from_a_backup`.

@@ -113,6 +113,20 @@ TEST_F(ArchiveVerificationTest, RemovalThatThisDiskHasMissedIsNoDefect) {
   EXPECT_EQ(get_register().round.state, RoundState::kPassed);
 }
 
+TEST_F(ArchiveVerificationTest, DefectsBeyondTheListAreCountedAndTheResultSurvivesARestart) {
+  export_files(catalog::kMaxListedDefectCount + 50);
+  change_location();
+  bucket_.objects.clear();
+  move_archive();
+  start_round();
+  run_for(1min);
+  restart_server();
+  EXPECT_EQ(get_register().round.state, RoundState::kFailed);
+  const catalog::PassProgress progress = exporter_->make_archive_report().progress;
+  EXPECT_EQ(progress.defect_count, catalog::kMaxListedDefectCount + 50);
+  EXPECT_EQ(progress.defects.size(), catalog::kMaxListedDefectCount);
+}
+
 TEST(LocationTest, HashIgnoresOnlyTheSpelling) {
   const auto hash_s3 = [](std::string endpoint, std::string bucket, std::string prefix) {
     return hash_location({.s3 = S3Config{.endpoint = std::move(endpoint),
