@@ -17,3 +17,9 @@ Rules and requests called `fnmatch` directly, while `spool.ignore` had a parser 
 
 An agent of 0.2 closes its connection on a request with `./`, and expands nothing. It gets one glob that covers the pattern, such as
 `*.m[pk][4v]`. Replacing each brace group by `*` is simpler, but fetches most of a spool over a modem. A bare directory name matches nothing there, as before.
+
+## A mistake
+
+A name without a wildcard at first named a directory in every rule. An independent test showed that the working rule `pattern = "core"`,
+`expendable = true` then deleted the unsaved `logs/core/incident.bag` after the upgrade. A rule that deletes now takes a directory only with a
+final slash. Dropping the directory meaning altogether would have let `pattern = "video"` match nothing again.

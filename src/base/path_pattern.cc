@@ -187,16 +187,25 @@ bool PathPattern::matches_entry(const std::string& path, bool is_directory) cons
   });
 }
 
-bool PathPattern::matches_file(const std::string& path) const {
-  if (matches_entry(path, /*is_directory=*/false)) return true;
-  for (const Glob& glob : globs_) {
-    const std::size_t name_index = glob.text.starts_with("**/") ? 3 : 0;
-    if (!glob.needs_directory && glob.text.find_first_of("*?[", name_index) != kNoIndex) continue;
-    for (std::size_t end = path.find('/'); end != kNoIndex; end = path.find('/', end + 1)) {
-      if (glob.matches_path(path.substr(0, end))) return true;
-    }
+bool PathPattern::Glob::matches_parent(const std::string& path) const {
+  for (std::size_t end = path.find('/'); end != kNoIndex; end = path.find('/', end + 1)) {
+    if (matches_path(path.substr(0, end))) return true;
   }
   return false;
+}
+
+bool PathPattern::matches_file_explicitly(const std::string& path) const {
+  return std::ranges::any_of(globs_, [&](const Glob& glob) {
+    return glob.needs_directory ? glob.matches_parent(path) : glob.matches_path(path);
+  });
+}
+
+bool PathPattern::matches_file(const std::string& path) const {
+  return matches_file_explicitly(path) || std::ranges::any_of(globs_, [&](const Glob& glob) {
+           const std::size_t name_index = glob.text.starts_with("**/") ? 3 : 0;
+           return glob.text.find_first_of("*?[", name_index) == kNoIndex &&
+                  glob.matches_parent(path);
+         });
 }
 
 bool PathPattern::may_match_below(std::string_view directory) const {

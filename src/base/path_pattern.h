@@ -23,6 +23,8 @@ class PathPattern {
   [[nodiscard]] bool matches_entry(const std::string& path, bool is_directory) const;
   // Also true below a directory that the pattern names with a final slash or without a wildcard.
   [[nodiscard]] bool matches_file(const std::string& path) const;
+  // The same, but only a final slash names a directory: "core" may mean the files of that name.
+  [[nodiscard]] bool matches_file_explicitly(const std::string& path) const;
   // False only if no file below `directory`, which is empty or ends in a slash, can match.
   [[nodiscard]] bool may_match_below(std::string_view directory) const;
   // One fnmatch(3) pattern for the base name or, with a slash, the path, as release 0.2 reads it.
@@ -37,6 +39,7 @@ class PathPattern {
     bool needs_directory = false;
 
     [[nodiscard]] bool matches_path(const std::string& path) const;
+    [[nodiscard]] bool matches_parent(const std::string& path) const;
   };
 
   static Glob parse_glob(std::string_view text);

@@ -11,8 +11,10 @@ constexpr std::size_t kMaxPipedLogCount = 65'536;
 
 const Rule& RuleSet::find_rule(const std::string& name) const {
   if (const auto log = piped_log_rules.find(name); log != piped_log_rules.end()) return log->second;
-  const auto match = std::ranges::find_if(
-      rules, [&](const Rule& rule) { return rule.pattern.matches_file(name); });
+  const auto match = std::ranges::find_if(rules, [&](const Rule& rule) {
+    return rule.is_expendable ? rule.pattern.matches_file_explicitly(name)
+                              : rule.pattern.matches_file(name);
+  });
   return match == rules.end() ? default_rule : *match;
 }
 
