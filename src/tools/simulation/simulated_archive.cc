@@ -126,8 +126,8 @@ class SimulatedArchive::Client final : public exporter::Target {
 
   [[nodiscard]] bool may_have_locks() const override { return archive_.features_.has_locks; }
 
-  void check_lock(std::string key, Callback<catalog::LockStatus> callback) override {
-    send_request(key, false, std::move(callback), [key](SimulatedArchive& archive) {
+  void check_lock(const std::string& key, const Callback<catalog::LockStatus>& callback) override {
+    send_request(key, false, callback, [key](SimulatedArchive& archive) {
       if (!archive.features_.reports_locks) return catalog::LockStatus::kUnknown;
       return archive.is_locked(key) ? catalog::LockStatus::kLocked : catalog::LockStatus::kUnlocked;
     });

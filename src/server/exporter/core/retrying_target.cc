@@ -90,9 +90,10 @@ void RetryingTarget::delete_object(std::string key, Callback<> callback) {
                      std::move(callback), kTryCount);
 }
 
-void RetryingTarget::check_lock(std::string key, Callback<catalog::LockStatus> callback) {
-  send_request<catalog::LockStatus>(std::bind_front(&Target::check_lock, &target_, std::move(key)),
-                                    std::move(callback), kTryCount);
+void RetryingTarget::check_lock(const std::string& key,
+                                const Callback<catalog::LockStatus>& callback) {
+  send_request<catalog::LockStatus>(std::bind_front(&Target::check_lock, &target_, key), callback,
+                                    kTryCount);
 }
 
 void RetryingTarget::list_objects(std::string prefix, std::string after,

@@ -27,7 +27,7 @@ class RetryingTarget final : public Target, public Task {
                            Callback<ObjectRange> callback) override;
   void delete_object(std::string key, Callback<> callback) override;
   [[nodiscard]] bool may_have_locks() const override { return target_.may_have_locks(); }
-  void check_lock(std::string key, Callback<catalog::LockStatus> callback) override;
+  void check_lock(const std::string& key, const Callback<catalog::LockStatus>& callback) override;
   void list_objects(std::string prefix, std::string after, Callback<KeyPage> callback) override;
   void list_first_object(std::string prefix, std::string after,
                          Callback<KeyPage> callback) override;

@@ -101,9 +101,10 @@ class Target {
   virtual void delete_object(std::string key, Callback<> callback) = 0;
   [[nodiscard]] virtual bool may_have_locks() const { return false; }
   // Of all versions of the object. An empty `key` asks only whether the status is kUnsupported.
-  // Precondition: may_have_locks().
-  virtual void check_lock(std::string /*key*/, Callback<catalog::LockStatus> /*callback*/) {
-    HAUL_CHECK(may_have_locks());
+  // Without may_have_locks(), it answers inside the call.
+  virtual void check_lock(const std::string& /*key*/,
+                          const Callback<catalog::LockStatus>& callback) {
+    callback(catalog::LockStatus::kUnsupported);
   }
   // The keys that start with `prefix` and are greater than `after`.
   virtual void list_objects(std::string prefix, std::string after, Callback<KeyPage> callback) = 0;

@@ -241,8 +241,8 @@ class S3Target final : public Target {
 
   [[nodiscard]] bool may_have_locks() const override { return true; }
 
-  void check_lock(std::string key, Callback<catalog::LockStatus> callback) override {
-    locks_.check_lock(std::move(key), std::move(callback));
+  void check_lock(const std::string& key, const Callback<catalog::LockStatus>& callback) override {
+    locks_.check_lock(key, callback);
   }
 
   void list_objects(std::string prefix, std::string after, Callback<KeyPage> callback) override {
