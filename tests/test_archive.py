@@ -152,20 +152,15 @@ def test_replicas_repair_from_each_other_while_the_directory_is_not_mounted(test
 
 def test_hosts_with_unmounted_export_directories_are_replaced_without_loss(testbed):
     tier = IngestTier(testbed, "", 3)
-    tier.kill()
-    mount_points = [testbed.make_path("mount-point") for _ in tier.servers]
-    for server, mount_point in zip(tier.servers, mount_points):
-        (mount_point / ".haul").mkdir(parents=True)
-        config_path = testbed.make_path("server.toml")
-        config_path.write_text(f'[export]\ndirectory = "{mount_point}"\n')
-        server.arguments[server.arguments.index("--config") + 1] = config_path
-    tier.start()
+    mount_point = testbed.make_path("mount-point")
+    (mount_point / ".haul").mkdir(parents=True)
+    tier.restart_with_config(f'[export]\ndirectory = "{mount_point}"\n')
     files = write_files(testbed, {"clip": 1000})
     tier.send_files(files)
     tier.wait_for_metric("exported_uploads", 3)
     tier.wait_for_metric("stored_bytes", 3000)
     for has_archive_marker in (False, True):
-        for server, mount_point in zip(tier.servers, mount_points):
+        for server in tier.servers:
             server.process.kill()
             shutil.rmtree(server.data_directory)
             shutil.rmtree(mount_point)
