@@ -1,4 +1,5 @@
-"""Each script in known_issues/ shows one open bug of the README's "Known issues".
+"""Each script in known_issues/ shows one open bug of the README's "Known issues", or one
+condition of docs/guarantees.md.
 
 A script runs the programs in its own namespaces. It exits with 0 for correct behaviour, 1 for its
 bug and 2 for an error of its own; `--control` omits the trigger. The fix deletes the script.
@@ -48,6 +49,7 @@ def test_known_issue(testbed, name):
     assert exit_code == 0, script.read_stdout() + script.describe()
 
 
-def test_the_readme_links_exactly_these_scripts():
-    readme = (REPOSITORY_ROOT / "README.md").read_text()
-    assert sorted(re.findall(r"\(tests/known_issues/(\S+)\.py\)", readme)) == SCRIPT_NAMES
+def test_the_readme_and_the_guarantees_link_each_script_once():
+    text = "".join((REPOSITORY_ROOT / name).read_text()
+                   for name in ("README.md", "docs/guarantees.md"))
+    assert sorted(re.findall(r"tests/known_issues/(\S+)\.py\)", text)) == SCRIPT_NAMES
