@@ -18,7 +18,7 @@ std::vector<std::string> list_location_fields(const ExportConfig& config) {
 
 catalog::LocationHash hash_fields(std::vector<std::string> fields) {
   for (std::string& field : fields) {
-    field = std::filesystem::path("/" + field + "/").lexically_normal().string();
+    field = std::filesystem::path(fmt::format("/{}/", field)).lexically_normal().string();
   }
   const Sha256Digest digest = compute_sha256(encode(fields));
   const auto hash = decode<std::uint64_t>(Bytes(digest).first(sizeof(catalog::LocationHash)));
