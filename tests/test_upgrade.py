@@ -180,3 +180,24 @@ def test_an_upgraded_agent_resumes_its_upload(testbed):
     agent.wait_until_empty()
     assert [version["upload_id"] for version in agent.list_versions()] == [prefix["upload_id"]]
     assert agent.fetch_stored_hashes() == agent.hashes
+
+
+def test_the_previous_agent_refuses_an_upgraded_state_and_keeps_the_spool(testbed):
+    agent = Agent(open_route(testbed))
+    new_binary = testbed.binary
+    for binary in (get_previous_binary(), new_binary):
+        testbed.binary = binary
+        agent.start()
+        agent.run_control("pause")
+        assert agent.process.stop() == 0
+    agent.add_file("clip", 1000)
+    testbed.binary = get_previous_binary()
+    assert agent.start().wait() != 0
+    assert "has format_version=3; this release reads 2" in agent.process.read_stderr()
+    assert agent.list_files() == {"clip"}
+    testbed.binary = new_binary
+    agent.start()
+    assert agent.run_control()["paused"]
+    agent.run_control("resume")
+    agent.wait_until_empty()
+    assert agent.fetch_stored_hashes() == agent.hashes
