@@ -1,5 +1,6 @@
 """The backups of followed logs that release 0.2.1 left; see harness/released_logs.py."""
 
+import os
 import re
 
 import pytest
@@ -53,9 +54,10 @@ def check_logs(agent, scenario):
     agent.run_control("resume")
     for name, size in LOG_SIZES[scenario].items():
         wait_until(lambda: is_log_saved(agent, name, size), f"every byte of {name}")
-    wait_until(lambda: not [path for directory in (agent.spool, agent.state_directory)
-                            for path in directory.rglob("*")
-                            if path.suffix in (".deleted", ".truncated")],
+    # os.walk() tolerates a directory that the agent deletes meanwhile.
+    wait_until(lambda: not [name for directory in (agent.spool, agent.state_directory)
+                            for _, _, names in os.walk(directory) for name in names
+                            if name.endswith((".deleted", ".truncated"))],
                "the removal of the backups")
 
 
