@@ -33,6 +33,12 @@ One file per design decision or [bug](#bugs), with its options, measurements and
 
 ## The truck
 
+- [An absent file system is no evidence](absent-volumes.md)
+- [One block per sync, for all followed logs](flash-wear.md)
+- [Capture a followed log, then upload the capture](log-capture.md)
+- [One pattern syntax](patterns.md)
+- [`haul log`](piped-logs.md)
+- [Time ranges select by overlap](time-ranges.md)
 - [The agent's CPU time and removal rate](agent-cost.md)
 - [Following a log through rotations](agent-follow.md)
 - [The agent on a real truck's host](agent-host.md)
@@ -44,6 +50,8 @@ One file per design decision or [bug](#bugs), with its options, measurements and
 
 ## Versions and replication
 
+- [Removal beside a running upload](removal.md)
+- [Servers upgrade together](upgrade-together.md)
 - [Entry servers under overload](entry-server-selection.md)
 - [When `send` may store bytes under a reserved ordinal](first-ordinal.md)
 - [Fencing an earlier map without trusting etcd](map-fence.md)
@@ -57,6 +65,9 @@ One file per design decision or [bug](#bugs), with its options, measurements and
 
 ## Storage and the archive
 
+- [The archive's location is a replicated register](archive-location.md)
+- [Manifest streams](manifest-streams.md)
+- [Age from uptime instead of dates](proven-age.md)
 - [The archive as a replica that can fail](archive-replica.md)
 - [The cost of an export, and failures that stay local](export-cost.md)
 - [Repair per extent](extent-repair.md)
@@ -88,6 +99,8 @@ One file per design decision or [bug](#bugs), with its options, measurements and
 
 ## Fleet control
 
+- [Ordering reports without dates, and one cluster time](report-order.md)
+- [Signed revocations](signed-revocations.md)
 - [The admin API and `haul status`](admin-api.md)
 - [The console](console.md)
 - [How orders reach an idle truck](control-channel.md)
@@ -99,6 +112,7 @@ One file per design decision or [bug](#bugs), with its options, measurements and
 
 ## Testing
 
+- [The time of CI, and of one edit](ci-time.md)
 - [Audit of the promises](audit.md)
 - [Bugs that the checkers found](checker-findings.md)
 - [Fitting CI on two cores](ci-cost.md)
@@ -137,7 +151,7 @@ those written during the work on 0.2.1 are in `tests/reproductions` of commits 9
 - [A brief read error lowered the resume offset](bugs/brief_read_error_ends_stream_upload.md)
 - [A burst of trucks preempts an upload without an overload](bugs/burst_preempts_upload_without_overload.md)
 - [A change of reset_day reset a quota](bugs/quota_resets_when_reset_day_changes.md)
-- [A clean stop loses a deleted log that is larger than the free space (open)](bugs/clean_stop_loses_log_without_space.md)
+- [A clean stop loses a deleted log that is larger than the free space](bugs/clean_stop_loses_log_without_space.md)
 - [A clean stop truncated a deleted log that had a backup](bugs/clean_stop_truncates_backed_up_log.md)
 - [A clock step between two runs aged a temporary file](bugs/clock_step_between_runs_uploads_temporary_file.md)
 - [A closed stream discarded bytes that had arrived](bugs/closed_stream_discards_received_bytes.md)
@@ -154,26 +168,27 @@ those written during the work on 0.2.1 are in `tests/reproductions` of commits 9
 - [A copied directory had a reserve without blocks](bugs/sparse_copy_loses_reserve.md)
 - [A copy of the archive without its latest manifests was accepted](bugs/incomplete_archive_copy_is_accepted.md)
 - [A corrected clock withheld a request](bugs/corrected_clock_withholds_request.md)
-- [A corrected server clock admits a delayed report (open)](bugs/corrected_server_clock_admits_delayed_report.md)
-- [A corrected server clock hides the listings after a truck's snapshot (open)](bugs/corrected_server_clock_hides_snapshot.md)
+- [A corrected server clock admits a delayed report](bugs/corrected_server_clock_admits_delayed_report.md)
+- [A corrected server clock hides the listings after a truck's snapshot](bugs/corrected_server_clock_hides_snapshot.md)
 - [A damaged uncommitted tail makes the committed prefix unreadable (open)](bugs/damaged_uncommitted_tail_blocks_partial_get.md)
 - [A delayed listing replaced a later one](bugs/delayed_listing_replaces_later_one.md)
 - [A deleted log without unsent bytes never completed after a kill](bugs/committed_deleted_log_never_completes.md)
 - [A drain filled its receiver and then waited](bugs/drain_fills_receiver_and_hangs.md)
 - [A drain made a damaged complete version absent](bugs/drain_makes_damaged_version_absent.md)
 - [A drain waited for an only copy that could not be read](bugs/unreadable_only_copy_blocks_handoff.md)
-- [A drained and stopped server of release 0.2.0 blocks a handoff (open)](bugs/stopped_old_release_blocks_handoff.md)
+- [A drained and stopped server of release 0.2.0 blocks a handoff](bugs/stopped_old_release_blocks_handoff.md)
 - [A failed `send` changes a saved file's modification time](bugs/failed_send_changes_modification_time.md)
+- [A failed removal hid a locked object](bugs/locked_object_is_hidden.md)
 - [A failed removal ran later and deleted a new upload](bugs/failed_remove_deletes_later_upload.md)
 - [A failing archive check stopped exports after a plain restart](bugs/archive_check_stops_exports.md)
 - [A fast clock of the operator erased new files](bugs/erase_by_age_uses_workstation_clock.md)
 - [A fast clock reopened an exhausted link at each start](bugs/exhausted_link_is_used_with_fast_clock.md)
 - [A fast server clock hid a truck's later reports](bugs/fast_server_clock_freezes_status.md)
 - [A fast server clock hid the reports of that server's trucks](bugs/fast_server_clock_hides_its_trucks_reports.md)
-- [A fast server denies a request during an upgrade (open)](bugs/fast_server_denies_request_during_upgrade.md)
-- [A fenced stream can bring removed bytes back (open)](bugs/fence_lets_removed_stream_return.md)
+- [A fast server denies a request during an upgrade](bugs/fast_server_denies_request_during_upgrade.md)
+- [A fenced stream can bring removed bytes back](bugs/fence_lets_removed_stream_return.md)
 - [A file behind a higher priority timed out if its client had a backup connection](bugs/file_behind_priority_times_out_with_backup_connection.md)
-- [A file in a directory named `.haul-removing` is saved under its parent (open)](bugs/quarantine_directory_changes_path.md)
+- [A file in a directory named `.haul-removing` is saved under its parent](bugs/quarantine_directory_changes_path.md)
 - [A file named `.haul-removing-NAME` was saved as `NAME`](bugs/reserved_prefix_changes_name.md)
 - [A file named `.haul-removing` was not uploaded, and stopped deletions](bugs/file_with_quarantine_name_blocks_removals.md)
 - [A file that release 0.1 had resumed could never be deleted](bugs/erase_keeps_file_resumed_under_old_release.md)
@@ -183,7 +198,7 @@ those written during the work on 0.2.1 are in `tests/reproductions` of commits 9
 - [A forged DATA_ACK went unnoticed on a connection with one path](bugs/forged_data_ack_on_one_path.md)
 - [A formerly fast clock hid a drained server's manifest from restored replicas](bugs/fast_clock_hides_manifest_from_restore.md)
 - [A forward clock step aged the files of an earlier boot](bugs/clock_step_erases_files_of_earlier_boot.md)
-- [A forward clock step during an upgrade aged the files of 0.2.0 (open)](bugs/step_during_upgrade_erases_files.md)
+- [A forward clock step during an upgrade aged the files of 0.2.0](bugs/step_during_upgrade_erases_files.md)
 - [A full archive stopped a server after the upgrade from 0.1](bugs/upgrade_with_full_archive_stops_service.md)
 - [A full disk spent its reserve on refused uploads](bugs/full_disk_refuses_removal.md)
 - [A full replica and a restart ended a stream's upload](bugs/full_replica_ends_stream_upload.md)
@@ -200,18 +215,18 @@ those written during the work on 0.2.1 are in `tests/reproductions` of commits 9
 - [A host with another installation's marker blocked `list` on every server](bugs/reused_host_blocks_list_on_every_server.md)
 - [A kill just after a truncation discarded the backup](bugs/kill_after_truncation_discards_backup.md)
 - [A kill left a growing deleted log partial, and sent its backup again](bugs/lagging_backup_is_sent_again.md)
-- [A killed agent loses the unsent bytes of a deleted log (open)](bugs/killed_agent_loses_deleted_log.md)
+- [A killed agent loses the unsent bytes of a deleted log](bugs/killed_agent_loses_deleted_log.md)
 - [A leaving server kept erased bytes until its handoff ended](bugs/erase_leaves_bytes_on_leaving_server.md)
 - [A link sent more than its `rate_limit` (open)](bugs/rate_limit_ignores_acks.md)
 - [A link whose subflow could not rejoin was unused for 4 s](bugs/silent_subflow_that_cannot_rejoin.md)
 - [A local renewal left an applied certificate order rejected](bugs/local_renewal_leaves_rejected_certificate.md)
 - [A log that lost its name lost its rule](bugs/overtaken_log_becomes_expendable.md)
-- [A log that regained its size within one poll was not uploaded (open above 64 KiB)](bugs/regrown_log_is_not_uploaded.md)
-- [A log that regrows at once and is then idle loses a generation (open)](bugs/idle_regrown_log_is_lost.md)
+- [A log that regained its size within one poll was not uploaded](bugs/regrown_log_is_not_uploaded.md)
+- [A log that regrows at once and is then idle loses a generation](bugs/idle_regrown_log_is_lost.md)
 - [A log that resembled a copy waited 60 s for its first commit](bugs/log_that_resembles_copy_waits.md)
 - [A log that waited for a link blocked a later one](bugs/waiting_log_blocks_requested_log.md)
 - [A log that waited for a link blocked an incident](bugs/waiting_log_blocks_incident_log.md)
-- [A log that was moved out of the spool stayed partial after a restart (open)](bugs/restart_loses_moved_log.md)
+- [A log that was moved out of the spool stayed partial after a restart](bugs/restart_loses_moved_log.md)
 - [A log that was updated in place was uploaded again without bound](bugs/updated_log_is_uploaded_repeatedly.md)
 - [A log with a numbered name was taken for the copy of another](bugs/numbered_log_is_saved_under_other_name.md)
 - [A log without O_APPEND was not uploaded after copytruncate](bugs/truncation_without_append_stops_uploads.md)
@@ -219,12 +234,12 @@ those written during the work on 0.2.1 are in `tests/reproductions` of commits 9
 - [A long read-back failed `send -`](bugs/long_read_back_fails_stream_upload.md)
 - [A lost object blocked the replacement of a dead server](bugs/lost_object_blocks_replacement.md)
 - [A low priority took half of a link that a higher one had claimed](bugs/low_priority_takes_half_of_claimed_link.md)
-- [A majority of fast clocks hid later manifests from restored replicas (open)](bugs/fast_clocks_hide_manifest_from_restore.md)
+- [A majority of fast clocks hid later manifests from restored replicas](bugs/fast_clocks_hide_manifest_from_restore.md)
 - [A manifest in both targets made a member accept an outdated copy of the archive](bugs/duplicate_manifest_hides_outdated_copy.md)
 - [A manifest in cold storage kept an intact server unready](bugs/cold_manifest_blocks_upgrade.md)
-- [A manifest that the scrub had replaced blocks a complete move (open)](bugs/lost_written_manifest_blocks_complete_move.md)
+- [A manifest that the scrub had replaced blocks a complete move](bugs/lost_written_manifest_blocks_complete_move.md)
 - [A member refused a target whose loss its peers had accepted](bugs/loss_marker_does_not_cover_former_target.md)
-- [A member that restarts while its peers use another target takes their objects for lost (open)](bugs/restart_during_move_reports_loss.md)
+- [A member that restarts while its peers use another target takes their objects for lost](bugs/restart_during_move_reports_loss.md)
 - [A member with a mistyped prefix confirmed a removal that deleted nothing](bugs/remove_on_wrong_prefix_leaves_object.md)
 - [A member with a replaced disk accepted an outdated copy of the archive](bugs/empty_disk_accepts_outdated_copy.md)
 - [A member with a webhook refused a target whose loss its peers had accepted](bugs/loss_marker_does_not_cover_event_manifest.md)
@@ -235,11 +250,12 @@ those written during the work on 0.2.1 are in `tests/reproductions` of commits 9
 - [A missing object of a moved archive was unavailable for good](bugs/missing_object_of_moved_archive_is_unavailable.md)
 - [A move to another service accepted an outdated copy of the archive](bugs/move_to_other_service_accepts_outdated_copy.md)
 - [A new host denied files while its archive was unmounted](bugs/unmounted_archive_is_not_rebuilt.md)
+- [A new replica copies the uncommitted side of a fork (open)](bugs/repair_copies_uncommitted_fork.md)
 - [A new single server adopted a cluster's archive](bugs/single_server_takes_cluster_id.md)
 - [A new state uploaded files before its configuration had arrived](bugs/new_state_uploads_before_configuration.md)
 - [A newer backup passed for a restart after an older one had been restored](bugs/second_restore_denies_saved_files.md)
 - [A partition during a migration ended the handoff before its files were copied](bugs/partition_ends_handoff_without_copies.md)
-- [A paused server's old listing hides those after a truck's snapshot (open)](bugs/paused_server_hides_snapshot.md)
+- [A paused server's old listing hides those after a truck's snapshot](bugs/paused_server_hides_snapshot.md)
 - [A peer's export records exhausted the reserve before the first eviction](bugs/export_backlog_exhausts_reserve.md)
 - [A piped upload failed when it moved to another server](bugs/stdin_upload_lost_on_server_change.md)
 - [A plaintext close succeeds on a proxy's acknowledgement (open)](bugs/plaintext_close_trusts_proxy.md)
@@ -269,14 +285,14 @@ those written during the work on 0.2.1 are in `tests/reproductions` of commits 9
 - [A reader never noticed a dead listener behind a proxy](bugs/stream_reader_hangs_behind_proxy.md)
 - [A ready server refused a read after a restart of the cluster](bugs/ready_server_refuses_read_after_restart.md)
 - [A rebuild drops an event that release 0.1 had not delivered](bugs/rebuild_drops_migrated_event.md)
-- [A rebuild from the archive forgets the steps of the clock (open)](bugs/rebuild_forgets_clock_steps.md)
+- [A rebuild from the archive forgets the steps of the clock](bugs/rebuild_forgets_clock_steps.md)
 - [A rebuild loses a file that was sent again to old hosts](bugs/rebuild_loses_file_sent_again_to_old_hosts.md)
 - [A rebuild skipped a damaged manifest](bugs/damaged_manifest_gives_false_absent.md)
-- [A recorded former holder blocks a quorum with a replica of 0.2.0 (open)](bugs/former_holder_blocks_mixed_quorum.md)
+- [A recorded former holder blocks a quorum with a replica of 0.2.0](bugs/former_holder_blocks_mixed_quorum.md)
 - [A recovered server shed connections in the fleet benchmark (open)](bugs/unexplained_fleet_measurements.md)
 - [A refused log blocked all later logs of its name](bugs/refused_log_blocks_later_logs.md)
 - [A reload discarded the unsent bytes of a deleted log](bugs/reload_loses_rotated_log.md)
-- [A reload during a header update fails the request for an intact log (open)](bugs/reload_fails_request_for_intact_log.md)
+- [A reload during a header update fails the request for an intact log](bugs/reload_fails_request_for_intact_log.md)
 - [A removal deleted an object that two clusters shared under release 0.1](bugs/remove_deletes_migrated_object_of_other_cluster.md)
 - [A removal deleted the prefix of another name](bugs/remove_deletes_prefix_of_other_name.md)
 - [A removal during a rolling move let every server accept an outdated copy](bugs/remove_during_move_loses_file.md)
@@ -303,9 +319,9 @@ those written during the work on 0.2.1 are in `tests/reproductions` of commits 9
 - [A replica that started before its archive mount kept its copies](bugs/late_archive_mount_evicts_nothing.md)
 - [A request answered "no match" for a temporary file](bugs/request_ignores_temporary_file.md)
 - [A request answered "no match" for an unreadable directory](bugs/request_ignores_unreadable_directory.md)
-- [A request counted the next generation of a regrown log (open with equal first bytes)](bugs/request_reports_lost_log_as_saved.md)
+- [A request counted the next generation of a regrown log](bugs/request_reports_lost_log_as_saved.md)
 - [A request dropped an open recording](bugs/request_drops_open_recording.md)
-- [A request fails although a compressed copy of its log is saved (open)](bugs/request_fails_despite_compressed_copy.md)
+- [A request fails although a compressed copy of its log is saved](bugs/request_fails_despite_compressed_copy.md)
 - [A request for a growing log never ended](bugs/request_for_growing_log_never_ends.md)
 - [A request missed a log after copytruncate](bugs/request_misses_log_after_copytruncate.md)
 - [A request succeeded without a log's last lines](bugs/request_misses_last_log_lines.md)
@@ -313,7 +329,7 @@ those written during the work on 0.2.1 are in `tests/reproductions` of commits 9
 - [A request trusted the offset of an erased log](bugs/request_trusts_erased_log.md)
 - [A request whose files were all saved reported a missing one](bugs/saved_request_reports_missing_file.md)
 - [A restart abandoned a moved log that only the fleet's configuration followed](bugs/local_ignore_list_loses_moved_log.md)
-- [A restart completes a deleted log that is still being written (open)](bugs/restart_completes_open_deleted_log.md)
+- [A restart completes a deleted log that is still being written](bugs/restart_completes_open_deleted_log.md)
 - [A restart dropped logs that systemd had kept](bugs/recovery_drops_inherited_logs.md)
 - [A restart during a long object check failed a repeated send](bugs/restart_during_object_check_fails_send.md)
 - [A restart during a pending archive check suspended the whole cluster](bugs/restart_during_archive_check_suspends_cluster.md)
@@ -338,7 +354,7 @@ those written during the work on 0.2.1 are in `tests/reproductions` of commits 9
 - [A revoked truck saved a file through a partitioned server](bugs/revoked_truck_saves_through_partition.md)
 - [A revoked truck saved files on two replicas that were cut off](bugs/revoked_truck_saves_on_two_cut_off_replicas.md)
 - [A rolling move during uploads accepted an outdated copy of the archive](bugs/rolling_move_accepts_outdated_copy.md)
-- [A rolling move with an upgrade or a replaced disk can accept an outdated copy of the archive (open)](bugs/move_without_written_manifest_accepts_outdated_copy.md)
+- [A rolling move with an upgrade or a replaced disk can accept an outdated copy of the archive](bugs/move_without_written_manifest_accepts_outdated_copy.md)
 - [A rolling replacement forgot silent trucks](bugs/replacement_forgets_silent_trucks.md)
 - [A rolling restart ended the uploads of streams](bugs/rolling_restart_ends_stream_uploads.md)
 - [A rotated log was deleted with unsaved bytes](bugs/rotated_log_is_deleted_with_unsaved_bytes.md)
@@ -358,7 +374,7 @@ those written during the work on 0.2.1 are in `tests/reproductions` of commits 9
 - [A server that had refused its export target declared objects lost there](bugs/refused_target_marks_objects_lost.md)
 - [A server that is full of connections misses upload deadlines](bugs/full_server_misses_upload_deadlines.md)
 - [A server that refused every upload and query was ready](bugs/minority_server_stays_ready.md)
-- [A server that was stopped during a clock step counts it twice (open)](bugs/absent_server_doubles_clock_step.md)
+- [A server that was stopped during a clock step counts it twice](bugs/absent_server_doubles_clock_step.md)
 - [A server whose disk blocked during its start ignored SIGTERM](bugs/blocked_start_ignores_sigterm.md)
 - [A server with a fast clock denied the request that it had confirmed](bugs/fast_server_denies_confirmed_request.md)
 - [A server with a slow clock confirmed an expired request](bugs/slow_server_clock_drops_request.md)
@@ -368,7 +384,7 @@ those written during the work on 0.2.1 are in `tests/reproductions` of commits 9
 - [A slow archive made `send` upload a saved file again (open)](bugs/slow_object_check_resends_saved_file.md)
 - [A slow clock hid a server's manifests from restored replicas](bugs/slow_clock_hides_manifest_from_restore.md)
 - [A slow disk made a rotated log expendable](bugs/slow_disk_makes_rotated_log_expendable.md)
-- [A slow peer reopens an expired request during an upgrade (open)](bugs/slow_peer_reopens_expired_request.md)
+- [A slow peer reopens an expired request during an upgrade](bugs/slow_peer_reopens_expired_request.md)
 - [A slow reader failed a stream](bugs/pipe_fails_with_slow_reader.md)
 - [A slow server that knew only one other clock backdated files](bugs/slow_clock_with_one_peer_backdates_file.md)
 - [A slow truck could not replace a damaged extent](bugs/slow_truck_cannot_repair_extent.md)
@@ -380,7 +396,7 @@ those written during the work on 0.2.1 are in `tests/reproductions` of commits 9
 - [A starting server told older commands that there are no trucks](bugs/starting_server_denies_trucks_to_old_client.md)
 - [A step of the clock aged new files](bugs/clock_step_uploads_temporary_file.md)
 - [A step of the clock ended a file's deadline](bugs/clock_step_ends_deadline.md)
-- [A stolen server key can revoke any certificate (open)](bugs/stolen_server_key_revokes_certificates.md)
+- [A stolen server key can revoke any certificate](bugs/stolen_server_key_revokes_certificates.md)
 - [A stolen truck key could exhaust its truck's version order](bugs/stolen_key_exhausts_version_order.md)
 - [A stream paused in one direction while its receipts waited in the other](bugs/pause_while_receipts_are_late.md)
 - [A stream that reopened during a read-back failed](bugs/reopened_stream_misses_read_back_progress.md)
@@ -398,7 +414,7 @@ those written during the work on 0.2.1 are in `tests/reproductions` of commits 9
 - [A valid configuration was rolled back on a long link beside dead links](bugs/long_rtt_with_dead_links_rolls_back_configuration.md)
 - [A very short NAT timeout delays orders on a metered link (open)](bugs/short_nat_timeout_delays_orders.md)
 - [A write stayed blocked after a reset](bugs/plaintext_write_hangs_after_reset.md)
-- [A wrong forward step that a reboot reverted exempts files from erasure (open)](bugs/reverted_clock_step_blocks_erasure.md)
+- [A wrong forward step that a reboot reverted exempts files from erasure](bugs/reverted_clock_step_blocks_erasure.md)
 - [ACKs above a `rate_limit` stalled a failover](bugs/acks_above_rate_limit_stall_failover.md)
 - [Above an RTT of 2.5 s, a truck uploaded but got no orders](bugs/long_rtt_blocks_orders.md)
 - [After a corrected prefix, a reboot stopped all uploads](bugs/reboot_after_prefix_correction_stops_uploads.md)
@@ -406,15 +422,15 @@ those written during the work on 0.2.1 are in `tests/reproductions` of commits 9
 - [After a power loss, an empty file became the latest version](bugs/power_loss_makes_empty_file_latest.md)
 - [After a reload, a hard link was saved under its log's name](bugs/reload_saves_hard_link_under_log_name.md)
 - [After a reset, the pool discarded the handshake that was about to replace the connection](bugs/reset_discards_the_replacement.md)
-- [After a restart, a backup is published despite a copy in the spool (open)](bugs/restart_publishes_backup_despite_copy.md)
+- [After a restart, a backup is published despite a copy in the spool](bugs/restart_publishes_backup_despite_copy.md)
 - [After a restart, a numbered log continued another](bugs/numbered_log_takes_other_name_after_restart.md)
 - [After a restart, a request covered a later file](bugs/request_counts_later_file_after_restart.md)
 - [After a restart, a suffixed log continued another](bugs/suffixed_log_takes_other_name.md)
-- [After a restore, a refresh of an unchanged spool times out (open)](bugs/refresh_times_out_after_restore.md)
+- [After a restore, a refresh of an unchanged spool times out](bugs/refresh_times_out_after_restore.md)
 - [After a restore, a refresh returned a stale listing](bugs/refresh_returns_stale_listing_after_restore.md)
 - [After a restore, a truck ignored configurations, and was shown as applied (open)](bugs/restored_server_cannot_configure_truck.md)
 - [After a restore, only a replica could configure a truck with a postdated configuration](bugs/non_replica_cannot_configure_truck.md)
-- [After a truck returned to a snapshot, old reports outranked new ones (open)](bugs/snapshot_rewinds_report_sequence.md)
+- [After a truck returned to a snapshot, old reports outranked new ones](bugs/snapshot_rewinds_report_sequence.md)
 - [After congestion, all trucks moved from one server to the next](bugs/congestion_redirects_all_trucks.md)
 - [After the upgrade, an earlier generation continued a log](bugs/upgrade_makes_older_log_latest.md)
 - [An agent accepted an expired server](bugs/agent_accepts_expired_server.md)
@@ -435,14 +451,14 @@ those written during the work on 0.2.1 are in `tests/reproductions` of commits 9
 - [An escaped pattern matched a second file](bugs/request_pattern_matches_escaped_name.md)
 - [An idle stream did not connect over a new link](bugs/idle_stream_misses_new_link.md)
 - [An idle stream failed behind a proxy](bugs/idle_stream_fails_behind_proxy.md)
-- [An inexact correction of a backward step postpones erasure (open)](bugs/inexact_correction_blocks_erasure.md)
+- [An inexact correction of a backward step postpones erasure](bugs/inexact_correction_blocks_erasure.md)
 - [An object remained after a successful removal](bugs/removed_version_keeps_object.md)
 - [An object that was corrupted under its ETag counted as a copy](bugs/corrupt_object_counts_as_saved.md)
 - [An observer of the first handshake can join or reset a connection (open)](bugs/handshake_observer_joins.md)
 - [An obsolete copy delayed the one that the receiver awaited](bugs/obsolete_copy_delays_the_blocking_one.md)
 - [An offline truck applied two configurations in reverse](bugs/offline_truck_applies_orders_in_reverse.md)
 - [An old listing replaced one from a fast server clock](bugs/fast_server_clock_restores_old_listing.md)
-- [An old report and listing from a fast clock replaced later ones (open)](bugs/fast_server_clock_restores_old_report.md)
+- [An old report and listing from a fast clock replaced later ones](bugs/fast_server_clock_restores_old_report.md)
 - [An open or refused log blocked all later logs of its name](bugs/inherited_descriptor_blocks_later_logs.md)
 - [An open request also matched the logs that started after `copytruncate`](bugs/request_matches_logs_after_copytruncate.md)
 - [An outage silenced a truck with an exhausted quota](bugs/outage_silences_exhausted_truck.md)
@@ -489,7 +505,7 @@ those written during the work on 0.2.1 are in `tests/reproductions` of commits 9
 - [Offline trucks take the time slices](bugs/offline_trucks_starve_running_upload.md)
 - [Old hosts denied newer files while the archive was down](bugs/old_hosts_deny_files_during_archive_outage.md)
 - [Old hosts lost a file that was sent again while the archive was down](bugs/old_hosts_lose_file_sent_again.md)
-- [Old hosts return stale versions while the archive is down (open)](bugs/old_hosts_return_stale_versions.md)
+- [Old hosts return stale versions while the archive is down](bugs/old_hosts_return_stale_versions.md)
 - [Old hosts skipped a drained server's manifest after one fast clock](bugs/old_hosts_miss_removal_after_fast_clock.md)
 - [One agent seed stalled after three of five servers were destroyed](bugs/seed_stalls_with_two_servers_left.md)
 - [One altered join ended a plaintext stream](bugs/altered_token_ends_plaintext_stream.md)
@@ -519,7 +535,7 @@ those written during the work on 0.2.1 are in `tests/reproductions` of commits 9
 - [Replacement servers that started without [export] hid the archive](bugs/cluster_without_export_hides_archive.md)
 - [Replacement servers with uploads, or without an answer from the archive, denied its files](bugs/upload_under_wrong_prefix_hides_archive.md)
 - [Replicas of an unsealed upload returned different bytes](bugs/forked_replicas_return_different_ranges.md)
-- [Rotating a log that is updated in place uploads a needless backup (open)](bugs/rotation_publishes_backup_of_updated_log.md)
+- [Rotating a log that is updated in place uploads a needless backup](bugs/rotation_publishes_backup_of_updated_log.md)
 - [Servers that did not answer for 30 s kept a good configuration from a truck](bugs/outage_rolls_back_good_configuration.md)
 - [Servers that were appended to a static map formed a second cluster](bugs/enlarged_map_splits_cluster.md)
 - [Six failed erasures ended a stream](bugs/repeated_fences_end_stream_upload.md)
@@ -533,12 +549,12 @@ those written during the work on 0.2.1 are in `tests/reproductions` of commits 9
 - [The backup of a deleted log missed writes through a mapping](bugs/mapped_deleted_log_loses_lines_at_clean_stop.md)
 - [The backup of a log without a record lost its rule](bugs/unidentified_log_loses_name_and_rule.md)
 - [The backup of a moved log passed for the closed log, and displaced unsaved files](bugs/backup_of_moved_log_passes_for_the_log.md)
-- [The backup of a preallocated log lacks its later lines (open)](bugs/preallocated_log_has_stale_backup.md)
+- [The backup of a preallocated log lacks its later lines](bugs/preallocated_log_has_stale_backup.md)
 - [The backup of a truncated expendable log displaced newer files](bugs/truncated_backup_displaces_expendable_file.md)
 - [The console could not play a large evicted clip](bugs/console_cannot_play_large_evicted_clip.md)
 - [The copy of a deleted log was not made, or lost its name, rule or order](bugs/copies_of_deleted_logs.md)
-- [The copy of a later log took the upload of an earlier one (open)](bugs/later_copy_takes_upload_of_earlier_log.md)
-- [The correction of a fast boot cancelled that of a later step (open)](bugs/fast_boot_cancels_step_correction.md)
+- [The copy of a later log took the upload of an earlier one](bugs/later_copy_takes_upload_of_earlier_log.md)
+- [The correction of a fast boot cancelled that of a later step](bugs/fast_boot_cancels_step_correction.md)
 - [The correction of slow clocks made new files old](bugs/clock_step_ages_new_files.md)
 - [The damaged only copy of uncommitted bytes blocked a handoff (open)](bugs/damaged_uncommitted_copy_blocks_handoff.md)
 - [The deadline is 61 s, or 66 s, rather than 60 s (no defect)](bugs/deadline_exceeds_60_seconds.md)
@@ -552,7 +568,7 @@ those written during the work on 0.2.1 are in `tests/reproductions` of commits 9
 - [The listings of a truck that returned to a recent snapshot were discarded](bugs/recent_snapshot_discards_listings.md)
 - [The object check of a saved file delayed the later files of a send (open)](bugs/object_check_blocks_new_file.md)
 - [The quota omitted the padding of small commits](bugs/followed_logs_exceed_quota.md)
-- [The removal of a server of 0.2.0 can wait for itself (open)](bugs/removal_of_old_server_waits_for_itself.md)
+- [The removal of a server of 0.2.0 can wait for itself](bugs/removal_of_old_server_waits_for_itself.md)
 - [The reports of a truck that returned to a recent snapshot were discarded](bugs/recent_snapshot_discards_reports.md)
 - [The restored backup of a moved log lost the rule of its path](bugs/restored_backup_of_moved_log_loses_its_rule.md)
 - [The scrub compared only the size of an object from release 0.1](bugs/scrub_misses_altered_migrated_object.md)
@@ -560,7 +576,7 @@ those written during the work on 0.2.1 are in `tests/reproductions` of commits 9
 - [The scrub only logged an object that it could not read](bugs/unreadable_object_raises_no_alert.md)
 - [The share of a cell misses its limits on real packets and in six simulated cells (open)](bugs/cell_shares_miss_their_limits.md)
 - [The size of bytes on a replaced disk blocked a later replacement](bugs/stale_size_blocks_replacement.md)
-- [The status gives only the id of a removed server of 0.2.0 (open)](bugs/status_omits_name_of_removed_old_server.md)
+- [The status gives only the id of a removed server of 0.2.0](bugs/status_omits_name_of_removed_old_server.md)
 - [The store that replaced a deleted one was refused at the next start](bugs/second_restart_refuses_new_directory.md)
 - [The test of slow connections timed out, and then checked no reset](bugs/slow_connection_test_times_out.md)
 - [The truncation of a log with an updated header discarded its backup](bugs/waiting_log_discards_backup.md)
@@ -586,17 +602,17 @@ those written during the work on 0.2.1 are in `tests/reproductions` of commits 9
 - [With `evict = false`, an intact object never replaced a mismatched copy](bugs/mismatched_copy_stays_without_eviction.md)
 - [With a webhook, a handoff skipped the only copy of a saved file](bugs/webhook_lets_handoff_skip_only_copy.md)
 - [With many trucks, `add` directly after `drain` was still refused for lack of space](bugs/add_after_drain_with_many_trucks_lacks_space.md)
-- [Without a majority of correct clocks, files get a wrong date (open)](bugs/clocks_without_majority_misdate_files.md)
+- [Without a majority of correct clocks, files get a wrong date](bugs/clocks_without_majority_misdate_files.md)
 - [Without a quota, one truck could stop all others](bugs/one_truck_fills_a_disk.md)
 - [Wrong clocks and changes of reset_day reset a quota](bugs/quota_resets_with_slow_clock.md)
-- [Zeros in a log publish a needless backup (open for logs that are updated in place)](bugs/zeros_publish_needless_backup.md)
+- [Zeros in a log publish a needless backup](bugs/zeros_publish_needless_backup.md)
 - [`add` directly after `drain` was refused for lack of space](bugs/add_after_drain_lacks_space.md)
 - [`agent --once` abandoned a growing log that had left the spool](bugs/once_abandons_growing_log_outside_spool.md)
 - [`agent --once` did not exit while a followed log grew](bugs/once_never_exits_with_growing_log.md)
 - [`ca_file` kept the system's certificates](bugs/ca_file_keeps_system_certificates.md)
 - [`cluster remove` accepted the holder of a skipped only copy](bugs/removal_accepts_holder_of_skipped_prefix.md)
 - [`cluster remove` accepted the last holder of bytes that two replicas had damaged](bugs/removal_accepts_holder_of_damaged_copies.md)
-- [`erase` can omit a stream that it has erased (open)](bugs/erase_omits_erased_stream.md)
+- [`erase` can omit a stream that it has erased](bugs/erase_omits_erased_stream.md)
 - [`erase` of files from release 0.1 timed out](bugs/erasure_of_migrated_versions_times_out.md)
 - [`erase` reported a stream as erased that had kept its bytes](bugs/erase_reports_surviving_stream.md)
 - [`erase`, `remove` and `list` ignored a known loss](bugs/erase_succeeds_on_missing_directory.md)
@@ -613,11 +629,11 @@ those written during the work on 0.2.1 are in `tests/reproductions` of commits 9
 - [`get` exited with a usage error if its version was sent again](bugs/get_of_resent_version_exits_with_usage_error.md)
 - [`list` showed a size that one disk had, and later less](bugs/listed_size_of_one_disk_falls.md)
 - [`rebuild_index` on a backup from release 0.1 dropped its undelivered events](bugs/rebuild_on_old_backup_drops_event.md)
-- [`sign` certifies a revoked key that 0.2.0 issued after a backup (open)](bugs/signing_restores_revoked_key_of_previous_release.md)
+- [`sign` certifies a revoked key that 0.2.0 issued after a backup](bugs/signing_restores_revoked_key_of_previous_release.md)
 - [agent --once never uploaded if only its control connection failed](bugs/once_never_uploads_without_control_connection.md)
 - [agent --once saved closed logs under their rotated names](bugs/once_renames_closed_logs.md)
 - [agent --once with new state ignores the fleet's configuration](bugs/once_ignores_fleet_configuration.md)
-- [copytruncate without a copy loses unsent bytes (open)](bugs/copytruncate_without_copy.md)
+- [copytruncate without a copy loses unsent bytes](bugs/copytruncate_without_copy.md)
 - [limits.memory omits connections and open uploads (open)](bugs/resident_memory_exceeds_limit.md)
 - [min_free_space deleted 20 times too many small files](bugs/min_free_space_deletes_too_much.md)
 - [min_free_space deleted files before a new state had its orders](bugs/min_free_space_deletes_before_orders.md)
