@@ -10,6 +10,7 @@ A server revokes a serial number for good if one of these holds:
 1. It is in a list that an authority of the server's own `ca.pem` has signed.
 2. The server's own disk has it, from this or an earlier release.
 3. Two peers have revoked it. TLS authenticates each under its own name, and a thief has one.
+4. One peer offers it unsigned, and this disk is from release 0.2 and has not yet merged the offer of every peer since the upgrade.
 
 Each server offers its verified lists, without those that a larger list of the same authority contains, and the numbers that they do
 not cover. Peers compare a digest of the offer, and fetch it in pages if it is new to them. The numbers and lists are stored as
@@ -34,8 +35,9 @@ A confirmation now means "I have merged all that this peer offers" instead of "o
 
 - During a rotation, a list of the new authority applies at a server once that has the new `ca.pem`, or two peers have. It logs the wait.
 - Numbers whose authority is retired stay revoked by rule 2, and `haul status` names them until the successor's list covers them.
-- An unsigned number that a single disk had at the upgrade applies only there. Nothing distinguishes it from a forged one, and that
-  server's status names it.
+- Rule 4 was missing at first. An independent test upgraded a cluster in which one server had missed a revocation and the host with
+  `crl.pem` was replaced: two servers then admitted the truck, which 0.2.1 did not. A thief gains only the time until each server
+  has answered once, and had that power just before the upgrade. Empty disks never use the rule.
 - Suspensions stay unsigned, since the real server replaces its own. Reading the code shows a gap that remains: a modified server can
   write a suspension or an order with the highest version number, which nothing replaces until `documents/` is deleted.
 

@@ -13,10 +13,12 @@ from harness.export_checks import check_downloads, export_files, make_config, wr
 from harness.export_targets import DirectoryTarget
 from harness.fault_cluster import FaultCluster
 from harness.ingest_tier import IngestTier, list_uploads
+from harness.monitoring import start_monitored_cluster
 from harness.releases import get_previous_binary
 from harness.uploads import Route
 from test_archive import remove_file
 from test_cluster_faults import run_checked_load
+from test_revocation import install_list, is_refused, revoke_holder
 
 needs_etcd = pytest.mark.skipif(not shutil.which("etcd"), reason="etcd-server is not installed")
 UPGRADE_STEP = "stop all servers, install the same release on each, and start all"
@@ -201,3 +203,26 @@ def test_the_previous_agent_refuses_an_upgraded_state_and_keeps_the_spool(testbe
     agent.run_control("resume")
     agent.wait_until_empty()
     assert agent.fetch_stored_hashes() == agent.hashes
+
+
+@pytest.mark.parametrize("restarts_first", [False, True])
+def test_a_revocation_that_only_one_disk_keeps_reaches_every_server(testbed, restarts_first):
+    new_binary, testbed.binary = testbed.binary, get_previous_binary()
+    informed, witness, absent = servers = start_monitored_cluster(testbed, is_routable=False)
+    testbed.get_credentials("truck", "stolen")
+    assert absent.process.stop() == 0
+    install_list(informed, revoke_holder(testbed, "stolen"))
+    witness.wait_for_metric("revoked_certificates")
+    assert [server.process.stop() for server in (informed, witness)] == [0, 0]
+    shutil.rmtree(informed.data_directory)
+    (testbed.get_credentials("server") / "crl.pem").unlink()
+    testbed.binary = new_binary
+    if restarts_first:
+        absent.start()
+        assert absent.process.stop() == 0
+    for server in servers:
+        server.start()
+    for server in servers:
+        server.wait_for_metric("revoked_certificates")
+        server.wait_for_metric("ready")
+        assert is_refused(server, "stolen")

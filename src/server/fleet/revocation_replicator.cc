@@ -39,6 +39,10 @@ RevocationReplicator::RevocationReplicator(std::string server_name, DocumentStor
       random_(random),
       serials_(list_revoked_serials(store.get_table())) {}
 
+void RevocationReplicator::resume_upgrade() {
+  is_upgrading_ = !store_.get_table().find_document(make_upgrade_marker().key);
+}
+
 void RevocationReplicator::set_local_lists(ListParser parse_lists, const std::string& pem) {
   parse_lists_ = std::move(parse_lists);
   lists_.clear();
@@ -146,7 +150,10 @@ void RevocationReplicator::merge_offer(const std::string& server, std::uint64_t 
   if (!offer) return;
   Expected<std::vector<tls::RevocationList>> lists = parse_lists_(offer->lists);
   if (!lists) return;
+  std::erase_if(offer->unsigned_serials,
+                [](const std::string& serial) { return serial.size() > kMaxSerialSize; });
   std::set<std::string> claims(offer->unsigned_serials.begin(), offer->unsigned_serials.end());
+  if (is_upgrading_) revoke_serials(claims);
   for (tls::RevocationList& list : *lists) {
     list.authority ? merge_list(std::move(list)) : claims.merge(list.serials);
   }
@@ -234,7 +241,18 @@ bool RevocationReplicator::is_decided(const std::string& server) const {
                                    }));
 }
 
+// The marker must not reach the disk before the serial numbers. After a failed save, the next start
+// repeats the merge.
+void RevocationReplicator::finish_upgrade() {
+  is_upgrading_ = false;
+  store_.wait_until_saved([this](const Expected<>& result) {
+    if (result) HAUL_CHECK(store_.merge_document(make_upgrade_marker()));
+  });
+}
+
 void RevocationReplicator::update_progress() {
+  const auto has_answered = [](const auto& entry) { return entry.second.has_answered; };
+  if (is_upgrading_ && std::ranges::all_of(*peers_, has_answered)) finish_upgrade();
   if (is_caught_up_) return;
   is_caught_up_ =
       has_majority([this](const std::string& name, const Peer&) { return is_decided(name); });

@@ -18,7 +18,7 @@ namespace haul::fleet {
 inline constexpr std::size_t kMaxRevocationOfferSize = 2 * tls::kMaxCredentialFileSize;
 
 // A server revokes a serial number for good if a list that it can verify has it, if its own disk
-// has it, or if two peers have revoked it.
+// has it, or if two peers have revoked it. See also resume_upgrade().
 //
 // Sans-I/O. The arguments of the constructor must outlive it, and no callback may run after its
 // destruction.
@@ -30,6 +30,10 @@ class RevocationReplicator final : public Task {
   RevocationReplicator(std::string server_name, DocumentStore& store, DocumentReplicator& documents,
                        RandomSource& random);
 
+  // For a disk of a release that replicated unsigned serial numbers; call it before set_peers().
+  // That release would have delivered those of any one peer, so they apply until this disk has
+  // merged the offer of every peer once.
+  void resume_upgrade();
   // From this server's ca.pem and crl.pem.
   void set_local_lists(ListParser parse_lists, const std::string& pem);
   void set_peers(std::vector<std::string> peers);
@@ -69,6 +73,7 @@ class RevocationReplicator final : public Task {
   void revoke_serials(const std::set<std::string>& serials);
   void publish_offer();
   void update_progress();
+  void finish_upgrade();
   [[nodiscard]] bool is_decided(const std::string& server) const;
   // Includes this server.
   [[nodiscard]] bool has_majority(
@@ -87,6 +92,7 @@ class RevocationReplicator final : public Task {
   Buffer offer_;
   std::uint64_t digest_ = 0;  // Of offer_; 0 if it is empty.
   bool is_caught_up_ = false;
+  bool is_upgrading_ = false;
   TimePoint next_poll_time_;
 };
 

@@ -70,6 +70,25 @@ TEST_F(RevocationReplicatorTest, UnsignedSerialsSurviveTheReplacementOfEveryDisk
   for (const char* server : {"0", "1", "2"}) EXPECT_THAT(get_unsigned_serials(server), IsEmpty());
 }
 
+TEST_F(RevocationReplicatorTest, AnUpgradedDiskTrustsOneWitnessUntilEveryPeerHasAnswered) {
+  store_unsigned_serials("1", {"0A"});
+  hosts_["1"].is_isolated = hosts_["1"].is_disk_upgraded = hosts_["2"].is_disk_upgraded = true;
+  start_servers(3);
+  start_server("2");
+  advance_time(1s);
+  hosts_["1"].is_isolated = false;
+  advance_time(5s);
+  for (const char* server : {"0", "2"}) {
+    EXPECT_THAT(get_access(server).revoked_serials, ElementsAre("0A")) << server;
+  }
+  store_unsigned_serials("1", {"0B"});
+  for (const char* server : {"1", "2"}) start_server(server);
+  advance_time(5s);
+  for (const char* server : {"0", "2"}) {
+    EXPECT_THAT(get_access(server).revoked_serials, ElementsAre("0A")) << server;
+  }
+}
+
 TEST_F(RevocationReplicatorTest, AnEmptyDiskWaitsForTheSecondWitnessOfAnUnsignedSerial) {
   for (const char* server : {"0", "1", "2"}) store_unsigned_serials(server, {"0A"});
   start_servers(3);

@@ -9,6 +9,7 @@ namespace {
 
 constexpr std::string_view kRevocationPrefix = "revocation/";
 constexpr std::string_view kListPrefix = "revocation-lists/";
+constexpr std::string_view kUpgradeMarkerKey = "revocation-upgrade/finished";
 constexpr std::string_view kSuspensionPrefix = "suspension/";
 
 struct SuspensionList {
@@ -62,8 +63,11 @@ std::string read_stored_lists(const DocumentTable& table) {
   }
 }
 
+Document make_upgrade_marker() { return {.key = std::string(kUpgradeMarkerKey), .version = 1}; }
+
 bool is_local_document(const Document& document) {
-  return document.key.starts_with(kRevocationPrefix) || document.key.starts_with(kListPrefix);
+  return document.key.starts_with(kRevocationPrefix) || document.key.starts_with(kListPrefix) ||
+         document.key == kUpgradeMarkerKey;
 }
 
 std::optional<Document> make_suspension_update(const DocumentTable& table, std::string_view server,

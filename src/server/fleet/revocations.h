@@ -16,7 +16,10 @@ std::set<std::string> list_revoked_serials(const DocumentTable& table);
 std::vector<Document> make_list_updates(const DocumentTable& table, std::string_view pem);
 std::string read_stored_lists(const DocumentTable& table);
 
-// True for these two kinds, which a server stores for itself and takes from no peer.
+// Records that an upgraded disk has merged the revocations of every peer.
+Document make_upgrade_marker();
+
+// True for these three kinds, which a server stores for itself and takes from no peer.
 bool is_local_document(const Document& document);
 
 // A document without a version that publishes `trucks`, the `revoked_trucks` of the configuration
@@ -27,7 +30,7 @@ std::optional<Document> make_suspension_update(const DocumentTable& table, std::
 std::set<std::string> list_suspended_trucks(const DocumentTable& table,
                                             const std::vector<std::string>& servers);
 
-// True if `document` is of one of these three kinds.
+// True if `document` is of one of these four kinds.
 bool affects_access(const Document& document);
 
 }  // namespace haul::fleet

@@ -6,6 +6,7 @@
 
 #include "os/runtime/boot_clock.h"
 #include "os/runtime/thread_disk.h"
+#include "server/storage/format_file.h"
 
 namespace haul::server {
 namespace {
@@ -54,6 +55,9 @@ Expected<std::unique_ptr<Backend>> Backend::open(runtime::EventLoop& loop, const
                             backend->disk_->get_file_system());
   HAUL_TRY(marker);
   backend->marker_ = *marker;
+  // The store is not migrated yet.
+  const auto format = storage::read_format_file(backend->disk_->get_file_system());
+  backend->is_disk_upgraded_ = format && (format->version == 2 || format->had_format2);
   storage::StoreConfig store_config = settings.store;
   store_config.directory_fault = marker->find_mismatch(!settings.cluster.is_enabled());
   auto store = storage::Store::open(

@@ -27,6 +27,8 @@ class Backend {
   [[nodiscard]] catalog::Catalog& get_catalog() const;
   void apply_settings(const Settings& settings, const tls::CredentialsPtr& credentials);
   // Thread-safe.
+  // True if release 0.2 has used the data directory.
+  [[nodiscard]] bool is_disk_upgraded() const { return is_disk_upgraded_; }
   [[nodiscard]] bool is_single() const { return is_single_; }
   [[nodiscard]] ingest::Route find_route(const std::string& truck,
                                          ingest::SessionActivity activity) const;
@@ -72,6 +74,7 @@ class Backend {
   std::optional<RestoreDetector> restore_detector_;
   runtime::EventLoop::Registration position_timer_;  // Until the store has its whole history.
   bool is_single_ = false;
+  bool is_disk_upgraded_ = false;
   exporter::Destinations destinations_;
   std::unique_ptr<Executor> export_executor_;
   std::unique_ptr<exporter::Exporter> exporter_;  // Null without an [export] destination.

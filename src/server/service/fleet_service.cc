@@ -51,6 +51,7 @@ FleetService::FleetService(runtime::EventLoop& loop, Backend& backend,
     order_index_.update_document(*document, trucks_.read_time_ms() / 1000);
   }
   update_clock();
+  if (backend_.is_disk_upgraded()) access_.get_revocations().resume_upgrade();
   backend_.set_query_handler(std::bind_front(&FleetService::answer_query, this));
   update_peers();
 }

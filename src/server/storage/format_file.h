@@ -14,8 +14,9 @@ struct DirectoryFormat {
   // The newest journal that may hold a reported record, and its least size; 0 before the first.
   std::uint64_t journal_number = 0;
   std::uint64_t journal_size = 0;
+  bool had_format2 = false;  // Release 0.2 has used the directory.
 
-  HAUL_FIELDS(store_id, migrated_sequence, journal_number, journal_size)
+  HAUL_FIELDS(store_id, migrated_sequence, journal_number, journal_size, had_format2)
 };
 
 // Every function blocks.

@@ -177,12 +177,15 @@ class Migration {
 }  // namespace
 
 Expected<> migrate_directory(FileSystem& file_system, const StoreConfig& config) {
-  const Expected<DirectoryFormat> format = read_format_file(file_system);
+  Expected<DirectoryFormat> format = read_format_file(file_system);
   if (!format && format.error().cause == ErrorCause::kNotFound) return {};
   HAUL_TRY(format);
   if (format->version == kFormatVersion) return {};
   spdlog::info("migrating the index from format {} to format {}", format->version, kFormatVersion);
-  if (format->version == 2) return update_format_file(file_system, *format).map([](bool) {});
+  if (format->version == 2) {
+    format->had_format2 = true;
+    return update_format_file(file_system, *format).map([](bool) {});
+  }
   const Expected<RecoveredIndex> old_index = read_index(file_system, config, *format);
   HAUL_TRY(old_index);
   // read_index() has removed the tables of an interrupted migration, which must not reappear.

@@ -22,6 +22,7 @@ class DocumentCluster : public testing::Test {
     bool is_isolated = false;
     std::shared_ptr<Process> process;
     std::vector<std::string> authorities{"ca"};
+    bool is_disk_upgraded = false;
   };
 
   // Drops `action` if `process` ends first.
@@ -91,6 +92,7 @@ class DocumentCluster : public testing::Test {
         name, *process.store, random_,
         std::bind_front(&DocumentCluster::send_request, this, std::ref(host)));
     process.access.emplace(name, *process.store, *process.replicator, random_, [] {});
+    if (host.is_disk_upgraded) process.access->get_revocations().resume_upgrade();
     set_local_lists(name, "", {});
     distribute_map();
     return process;
