@@ -8,7 +8,7 @@ void check_requests(Decoder input) {
   SeededRandom random(1);
   const auto ignore_arguments = [](const auto&... /*arguments*/) {};
   DocumentStore first_store({}, ignore_arguments, ignore_arguments);
-  DocumentReplicator first("first", first_store, random, ignore_arguments);
+  DocumentReplicator first("first", first_store, random, ignore_arguments, [] { return 0; });
   for (std::string bytes; input.read(bytes);) {
     if (auto request = decode_tagged<DocumentRequest>(to_bytes(bytes))) {
       first.handle_request(std::move(*request), ignore_arguments);
@@ -16,10 +16,12 @@ void check_requests(Decoder input) {
   }
   std::deque<std::pair<DocumentRequest, DocumentReplicator::ReplyCallback>> requests;
   DocumentStore second_store({}, ignore_arguments, ignore_arguments);
-  DocumentReplicator second("second", second_store, random,
-                            [&](const auto& /*server*/, const auto& request, auto callback) {
-                              requests.emplace_back(request, std::move(callback));
-                            });
+  DocumentReplicator second(
+      "second", second_store, random,
+      [&](const auto& /*server*/, const auto& request, auto callback) {
+        requests.emplace_back(request, std::move(callback));
+      },
+      [] { return 0; });
   second.set_peers({"first"});
   for (; !requests.empty(); requests.pop_front()) {
     first.handle_request(requests.front().first, requests.front().second);

@@ -14,10 +14,12 @@ void check_offers(Decoder input) {
   const auto ignore_arguments = [](const auto&... /*arguments*/) {};
   std::deque<DocumentReplicator::ReplyCallback> callbacks;
   DocumentStore store({}, ignore_arguments, ignore_arguments);
-  DocumentReplicator documents("server", store, random,
-                               [&](const auto& /*server*/, const auto& /*request*/, auto callback) {
-                                 callbacks.push_back(std::move(callback));
-                               });
+  DocumentReplicator documents(
+      "server", store, random,
+      [&](const auto& /*server*/, const auto& /*request*/, auto callback) {
+        callbacks.push_back(std::move(callback));
+      },
+      [] { return 0; });
   RevocationReplicator revocations("server", store, documents, random);
   revocations.set_local_lists(
       std::bind_front(&tls::Credentials::verify_revocation_lists,

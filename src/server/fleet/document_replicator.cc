@@ -1,6 +1,7 @@
 #include "server/fleet/document_replicator.h"
 
 #include <algorithm>
+#include <limits>
 #include <utility>
 
 #include "server/fleet/revocations.h"
@@ -52,12 +53,22 @@ std::size_t add_bucket(const DocumentTable& table, BucketIndex index, FetchReque
 
 }  // namespace
 
+std::uint64_t compute_max_document_version(std::int64_t unix_seconds) {
+  constexpr std::int64_t kUnrestrictedVersionCount = std::int64_t{1} << 62;
+  constexpr std::int64_t kVersionsPerSecond = 1 << 20;
+  constexpr std::int64_t kMaxUnixSeconds = std::int64_t{1} << 40;
+  return kUnrestrictedVersionCount +
+         std::clamp<std::int64_t>(unix_seconds, 0, kMaxUnixSeconds) * kVersionsPerSecond;
+}
+
 DocumentReplicator::DocumentReplicator(std::string server_name, DocumentStore& store,
-                                       RandomSource& random, RequestSender send_request)
+                                       RandomSource& random, RequestSender send_request,
+                                       std::function<std::int64_t()> read_unix_seconds)
     : server_name_(std::move(server_name)),
       store_(store),
       random_(random),
-      send_request_(std::move(send_request)) {}
+      send_request_(std::move(send_request)),
+      read_unix_seconds_(std::move(read_unix_seconds)) {}
 
 void DocumentReplicator::set_peers(std::vector<std::string> peers,
                                    std::set<std::string> drained_servers) {
@@ -87,6 +98,13 @@ void DocumentReplicator::write_documents(std::vector<Document> documents, Result
   for (Document& document : documents) {
     batch_size += document.get_size();
     if (const DocumentPtr known = store_.get_table().find_document(document.key)) {
+      if (known->version == std::numeric_limits<std::uint64_t>::max()) {
+        return callback(
+            make_error(ErrorCause::kLimitExceeded,
+                       "document {:?} has the forged version={}, which no write can replace; stop "
+                       "all servers and delete documents/ in each data directory",
+                       document.key, known->version));
+      }
       document.version = std::max(document.version, known->version + 1);
     }
   }
@@ -145,7 +163,8 @@ void DocumentReplicator::read_peer(const std::string& server, const std::string&
                   if (!reply) return callback(false);
                   Fetch fetch{server, key_prefix, list_differing_buckets(reply->bucket_digests)};
                   fetch.callback = [callback](const Fetch& result) {
-                    callback(result.remaining_buckets.empty() && !result.lacks_document);
+                    callback(result.remaining_buckets.empty() && !result.lacks_document &&
+                             !result.has_excessive_version);
                   };
                   continue_fetch(std::make_shared<Fetch>(std::move(fetch)));
                 });
@@ -177,7 +196,9 @@ void DocumentReplicator::handle_request(DocumentRequest request,
     if (fetch->key_prefix.empty() || is_current_) respond(select_missing_documents(*fetch));
   } else if (auto* write = std::get_if<StoreRequest>(&request)) {
     std::erase_if(write->documents, is_local_document);
-    if (!store_.merge_documents(std::move(write->documents))) return;
+    const std::size_t excessive_count = std::erase_if(
+        write->documents, std::bind_front(&DocumentReplicator::is_version_excessive, this));
+    if (!store_.merge_documents(std::move(write->documents)) || excessive_count > 0) return;
     store_.wait_until_saved([respond = std::move(respond)](const Expected<>& result) {
       if (result) respond({});
     });
@@ -244,6 +265,10 @@ void DocumentReplicator::handle_bucket_digests(const std::string& server,
   }
 }
 
+bool DocumentReplicator::is_version_excessive(const Document& document) const {
+  return document.version > compute_max_document_version(read_unix_seconds_());
+}
+
 void DocumentReplicator::continue_fetch(const FetchPtr& fetch) {
   if (fetch->remaining_buckets.empty()) return fetch->callback(*fetch);
   FetchRequest request{.known = fetch->refused_documents, .key_prefix = fetch->key_prefix};
@@ -275,6 +300,12 @@ void DocumentReplicator::merge_fetched_documents(Fetch& fetch, std::vector<Docum
   std::erase_if(documents, is_local_document);
   for (Document& document : documents) {
     FetchRequest::KnownDocument known{document.key, {document.version, kMaxHash}};
+    // It fails a read, but delays no catch-up: one forged document would stop every new server.
+    if (is_version_excessive(document)) {
+      fetch.refused_documents.push_back(std::move(known));
+      fetch.has_excessive_version = true;
+      continue;
+    }
     const bool is_access_document = affects_access(document);
     if (store_.merge_document(std::move(document))) continue;
     fetch.refused_documents.push_back(std::move(known));
@@ -299,7 +330,7 @@ void DocumentReplicator::finish_fetch(const Fetch& fetch) {
     if (peers_) update_progress();
   }
   // Two full tables would otherwise fetch from each other without a pause.
-  if (fetch.lacks_document) deferred_servers_.clear();
+  if (fetch.lacks_document || fetch.has_excessive_version) deferred_servers_.clear();
   for (const std::string& server : std::exchange(deferred_servers_, {})) {
     compare_tables(server, /*is_mutual=*/true);
   }

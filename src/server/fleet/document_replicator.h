@@ -13,6 +13,10 @@ namespace haul::fleet {
 // Of the documents in one write, as Document::get_size() counts them.
 inline constexpr std::size_t kMaxDocumentBatchSize = 2 * kMebibyte;
 
+// The highest version that a server accepts from a peer. Any wall clock in milliseconds is below
+// it, whatever `unix_seconds` is. It rises, so that a later write can replace a forged document.
+std::uint64_t compute_max_document_version(std::int64_t unix_seconds);
+
 // Sans-I/O. `store` and `random` must outlive it, and no callback may run after its destruction.
 class DocumentReplicator final : public Task {
  public:
@@ -22,7 +26,7 @@ class DocumentReplicator final : public Task {
       std::function<void(const std::string& server, const DocumentRequest&, ReplyCallback)>;
 
   DocumentReplicator(std::string server_name, DocumentStore& store, RandomSource& random,
-                     RequestSender send_request);
+                     RequestSender send_request, std::function<std::int64_t()> read_unix_seconds);
 
   // The other servers of the map; empty on a single server. Until the first call, writes fail.
   // `drained_servers`, which may include this one, receive documents but count for no majority.
@@ -79,6 +83,7 @@ class DocumentReplicator final : public Task {
     std::deque<BucketIndex> remaining_buckets;
     // Those that a full table has refused, so that the next reply continues after them.
     std::vector<FetchRequest::KnownDocument> refused_documents;
+    bool has_excessive_version = false;
     bool lacks_document = false;
     bool lacks_access_document = false;
     std::function<void(const Fetch&)> callback;  // `remaining_buckets` is empty unless it failed.
@@ -96,6 +101,7 @@ class DocumentReplicator final : public Task {
   void read_peer(const std::string& server, const std::string& key_prefix,
                  std::function<void(bool is_success)> callback);
   void handle_bucket_digests(const std::string& server, const std::vector<std::uint64_t>& digests);
+  [[nodiscard]] bool is_version_excessive(const Document& document) const;
   void continue_fetch(const FetchPtr& fetch);
   void merge_fetched_documents(Fetch& fetch, std::vector<Document> documents);
   void finish_fetch(const Fetch& fetch);
@@ -106,6 +112,7 @@ class DocumentReplicator final : public Task {
   DocumentStore& store_;
   RandomSource& random_;
   RequestSender send_request_;
+  std::function<std::int64_t()> read_unix_seconds_;
   std::optional<std::vector<std::string>> peers_;
   std::set<std::string> drained_servers_;
   // One at a time, so that a new server does not receive each document from every peer.

@@ -23,6 +23,54 @@ TEST_F(DocumentReplicatorTest, AWriteNeedsTwoSyncs) {
   EXPECT_EQ(result.error().cause, ErrorCause::kUnavailable);
 }
 
+TEST_F(DocumentReplicatorTest, NoPeerExhaustsTheVersionsOfADocument) {
+  start_servers(3);
+  EXPECT_FALSE(write_document("0", {"a/1", UINT64_MAX, {1}}));
+  advance_time(5s);
+  EXPECT_FALSE(hosts_["1"].disk.find_document("a/1") || hosts_["2"].disk.find_document("a/1"));
+  EXPECT_TRUE(write_document("1", {"a/1", 5, {2}}));
+
+  const std::uint64_t max_version = compute_max_document_version(hosts_["0"].unix_seconds);
+  ASSERT_TRUE(write_document("0", {"a/2", max_version, {1}}));
+  advance_time(1s);
+  for (auto& [name, host] : hosts_) ++host.unix_seconds;
+  ASSERT_TRUE(write_document("1", {"a/2", 5, {2}}));
+  advance_time(1s);
+  for (const auto& [name, host] : hosts_) {
+    EXPECT_THAT(host.disk.find_document("a/2")->content, ElementsAre(2)) << name;
+  }
+}
+
+TEST_F(DocumentReplicatorTest, AServerWithAnUnsetClockAcceptsVersionsFromAnyClock) {
+  start_servers(3);
+  hosts_["1"].unix_seconds = 0;
+  hosts_["2"].unix_seconds = -1;
+  constexpr std::uint64_t kYear9999UnixMs = 253'402'300'799'000;
+  EXPECT_TRUE(write_document("0", {"a/1", kYear9999UnixMs}));
+  advance_time(1s);
+  EXPECT_TRUE(are_disks_equal());
+}
+
+TEST_F(DocumentReplicatorTest, AStoredExcessiveVersionStaysAndStopsNoCatchUp) {
+  for (const std::string name : {"0", "1"}) {
+    hosts_[name]
+        .disk.merge_document(std::make_shared<Document>(Document{"a/1", UINT64_MAX}))
+        .value();
+  }
+  start_servers(3);
+  EXPECT_TRUE(get_process("2").replicator->is_current());
+  EXPECT_TRUE(get_process("0").store->get_table().find_document("a/1"));
+  const Expected<> write = write_document("0", {"a/1", 5, {2}});
+  ASSERT_FALSE(write);
+  EXPECT_EQ(write.error().cause, ErrorCause::kLimitExceeded);
+
+  std::optional<Expected<>> read;
+  get_process("2").replicator->read_documents("a/",
+                                              [&](const Expected<>& result) { read = result; });
+  advance_time(5s);
+  EXPECT_FALSE(read.value());
+}
+
 TEST_F(DocumentReplicatorTest, ASingleServerRepeatsAFailedSave) {
   start_servers(1);
   hosts_["0"].is_disk_failing = true;

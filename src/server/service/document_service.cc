@@ -3,6 +3,7 @@
 #include <spdlog/spdlog.h>
 
 #include "server/fleet/document_files.h"
+#include "transport/tls/identity.h"
 
 namespace haul::server {
 namespace {
@@ -30,7 +31,8 @@ DocumentService::DocumentService(runtime::EventLoop& loop, const std::filesystem
       store_(load_table(directory, load_error_),
              std::bind_front(&DocumentService::save_buckets, this), std::move(observer)),
       replicator_(std::move(server_name), store_, random_,
-                  std::bind_front(&DocumentService::send_request, this)) {
+                  std::bind_front(&DocumentService::send_request, this),
+                  [] { return tls::read_system_clock().seconds; }) {
   if (load_error_) replicator_.set_load_error(*load_error_);
 }
 

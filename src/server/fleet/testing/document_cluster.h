@@ -20,6 +20,7 @@ class DocumentCluster : public testing::Test {
     DocumentTable disk;
     bool is_disk_failing = false;
     bool is_isolated = false;
+    std::int64_t unix_seconds = 1'800'000'000;
     std::shared_ptr<Process> process;
     std::vector<std::string> authorities{"ca"};
     bool is_disk_upgraded = false;
@@ -90,7 +91,8 @@ class DocumentCluster : public testing::Test {
         [&process](const Document& document) { process.access->handle_document_change(document); });
     process.replicator.emplace(
         name, *process.store, random_,
-        std::bind_front(&DocumentCluster::send_request, this, std::ref(host)));
+        std::bind_front(&DocumentCluster::send_request, this, std::ref(host)),
+        [&host] { return host.unix_seconds; });
     process.access.emplace(name, *process.store, *process.replicator, random_, [] {});
     if (host.is_disk_upgraded) process.access->get_revocations().resume_upgrade();
     set_local_lists(name, "", {});
