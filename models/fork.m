@@ -9,6 +9,7 @@ const
 
   PREFER_AGREEMENT: true;  -- bytes on which two sources agree come first
   PREFER_LONGEST: true;    -- otherwise those of the longest copy
+  FREE_ONLY_COVERED: true; -- after a fork, a leaving server frees no copy longer than the receiver's
   DROP_SHORTER: false;     -- true: a replica frees its copy for a longer one of the other content
 
 type
@@ -22,6 +23,7 @@ var
   committed_size: Size;
   committed_content: Content;
   is_repairing: boolean;
+  has_left: boolean;
 
 function get_receiver(): Server; begin return HANDOFF ? 3 : 0; end;
 
@@ -52,7 +54,7 @@ end;
 
 startstate begin
   for s: Server do sizes[s] := 0; contents[s] := 0; end;
-  committed_size := 0; committed_content := 0; is_repairing := false;
+  committed_size := 0; committed_content := 0; is_repairing := false; has_left := false;
 end;
 
 ruleset s: Server; content: Content do
@@ -78,6 +80,11 @@ ruleset s: Server; silent: Server do
 end;
 
 ruleset s: Server; r: Server do
+  rule "leave after a fork" HANDOFF & !has_left & s != 3 & sizes[3] > 0 & sizes[r] > sizes[3] &
+      contents[r] != contents[3] & (sizes[s] <= sizes[3] | !FREE_ONLY_COVERED) ==> begin
+    sizes[s] := 0; contents[s] := 0; has_left := true;
+  end;
+
   rule "drop" DROP_SHORTER & is_repairing & sizes[s] > 0 & sizes[r] > sizes[s] & contents[r] != contents[s] ==> begin
     sizes[s] := 0; contents[s] := 0;
   end;
@@ -85,6 +92,9 @@ end;
 
 invariant "committed_bytes_survive"
   committed_size = 0 | exists s: Server do has_bytes(s, committed_content, committed_size) end;
+
+invariant "handoff_keeps_two_copies"
+  has_left & committed_size > 0 -> has_two_copies(committed_content, committed_size);
 
 invariant "receiver_has_committed_content"
   CHECK_CONTENT & is_repairing & committed_size > 0 & sizes[get_receiver()] > 0 ->

@@ -1,5 +1,4 @@
 // Restored agent state sends two contents under one upload id. No copy and no answer mixes them.
-#include <gtest/gtest-spi.h>
 #include <gtest/gtest.h>
 
 #include "server/cluster/testing/test_cluster.h"
@@ -76,7 +75,6 @@ TEST_F(ForkTest, QueryReturnsOnlyTheCommittedContent) {
   }
 }
 
-// An expected failure: journal/bugs/repair_copies_uncommitted_fork.md.
 TEST_F(ForkTest, WipedReplicaRegainsTheCommittedContent) {
   TestCluster cluster;
   fork_server(cluster, 30'000);
@@ -88,8 +86,60 @@ TEST_F(ForkTest, WipedReplicaRegainsTheCommittedContent) {
   cluster.run_for(10s);
   cluster.isolate_servers({});
   cluster.run_for(60s);
-  const bool is_readable = is_prefix(cluster.read_file(2, first_), first_, 60'000);
-  EXPECT_NONFATAL_FAILURE(EXPECT_TRUE(is_readable), "is_readable");
+  EXPECT_TRUE(is_prefix(cluster.read_file(2, first_), first_, 60'000));
+  EXPECT_TRUE(is_prefix(cluster.read_local_copy(0, second_), second_, 30'000));
+}
+
+TEST_F(ForkTest, RepairUsesTheShorterCopyIfTheLongerOneNeverArrives) {
+  TestCluster cluster;
+  cluster.upload_prefix(0, first_, 30'000);
+  cluster.run_for(1s);
+  cluster.isolate_servers({0});
+  cluster.upload_prefix(1, first_, 60'000);
+  cluster.set_filter([](std::size_t, std::size_t to, const PeerMessage& message) {
+    return to != 2 || !std::holds_alternative<ReadRequest>(message.body);
+  });
+  cluster.wipe_server(1);
+  cluster.run_for(30s);
+  EXPECT_TRUE(is_prefix(cluster.read_local_copy(1, first_), first_, 30'000));
+}
+
+TEST_F(ForkTest, RepairExtendsACopyOfTheShorterContent) {
+  TestCluster cluster;
+  fork_server(cluster, 90'000);
+  cluster.upload_prefix(1, first_, 20'000);
+  const ingest::WriterId writer_id = cluster.open_writer(2, first_);
+  cluster.run_for(1s);
+  cluster.isolate_servers({0, 1});
+  cluster.append_range(writer_id, first_, 20'000, 60'000);
+  cluster.run_for(20s);
+  ASSERT_TRUE(is_prefix(cluster.read_local_copy(1, first_), first_, 20'000));
+  cluster.cut_power(2);
+  cluster.isolate_servers({});
+  cluster.run_for(5s);
+  cluster.start_server(2);
+  cluster.run_for(120s);
+  EXPECT_TRUE(is_prefix(cluster.read_local_copy(1, first_), first_, 60'000));
+}
+
+TEST_F(ForkTest, HandoffCopiesTheContentOnWhichTwoServersAgree) {
+  for (std::uint64_t seed = 1; seed <= 8; ++seed) {
+    for (const std::uint64_t forked_size : {30'000, 60'000, 90'000}) {
+      SCOPED_TRACE(fmt::format("seed={} forked_size={}", seed, forked_size));
+      TestCluster cluster({.spare_count = 1, .partition_count = 4, .seed = seed});
+      fork_server(cluster, forked_size);
+      cluster.upload_prefix(1, first_, 60'000);
+      cluster.isolate_servers({});
+      cluster.run_for(5s);
+      const ClusterMap map = add_server(cluster.get_map(), cluster.make_entry(3)).value();
+      cluster.publish_map(drain_server(map, "server-1", false).value());
+      ASSERT_TRUE(cluster.run_handoff());
+      EXPECT_TRUE(is_prefix(cluster.read_local_copy(3, first_), first_, 60'000));
+      // See journal/bugs/longer_uncommitted_fork_blocks_queries.md for forked_size=90000.
+      const Expected<Buffer> bytes = cluster.read_file(3, first_);
+      EXPECT_TRUE(is_prefix(bytes, first_, 60'000) || (forked_size > 60'000 && !bytes));
+    }
+  }
 }
 
 TEST_F(ForkTest, RepairComparesThePrefixWithAPartialObject) {

@@ -291,7 +291,8 @@ struct ReadReply {
   UploadState state;
   storage::PrefixDigest end_digest = 0;  // See storage::CopyRange.
   storage::Attempt owner;                // Of the copy that `data` is from.
-  HAUL_FIELDS(data, failure, state, end_digest, owner)
+  std::uint64_t stored_size = 0;         // Of that copy.
+  HAUL_FIELDS(data, failure, state, end_digest, owner, stored_size)
 };
 
 // See Node::send_query().

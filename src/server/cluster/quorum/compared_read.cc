@@ -5,11 +5,6 @@ namespace {
 
 constexpr Duration kComparisonPollInterval = 400ms;
 
-bool have_same_prefix(const SharedBytes& left, const SharedBytes& right) {
-  const std::size_t size = std::min(left.size(), right.size());
-  return std::ranges::equal(left.view.first(size), right.view.first(size));
-}
-
 class ComparedRead final : public Operation {
  public:
   ComparedRead(Context& context, ReadRequest request, Callback<ReadResult> callback)

@@ -11,10 +11,11 @@ constexpr Duration kBusyHedgeDelay = 2s;
 class ReadOperation final : public Operation {
  public:
   ReadOperation(Context& context, ReadRequest request, ReadPurpose purpose, UploadState state,
-                Callback<ReadResult> callback)
+                Callback<ReadResult> callback, std::optional<SourceSelection> selection)
       : Operation(context),
         request_(std::move(request)),
         purpose_(purpose),
+        selection_(selection),
         state_(std::move(state)),
         callback_(std::move(callback)),
         expiry_time_(context.now + context.config.operation_timeout) {}
@@ -56,9 +57,7 @@ class ReadOperation final : public Operation {
     auto* reply = std::get_if<ReadReply>(&body);
     const auto source = std::ranges::find(sources_, sender, &Source::server);
     if (reply == nullptr || source == sources_.end()) return;
-    if (reply->data.size() > 0)
-      return end_read(
-          ReadResult{{std::move(reply->data), reply->end_digest}, std::nullopt, reply->owner});
+    if (reply->data.size() > 0) return handle_data(*source, std::move(*reply));
     state_ = merge_states(state_, reply->state);
     if (is_confirming_loss_ && archive_.failure) {
       const storage::ExportRecord* object = find_object();
@@ -71,6 +70,7 @@ class ReadOperation final : public Operation {
 
   void handle_timeout() override {
     if (context_.now >= expiry_time_ && !archive_.is_awaited &&
+        find_longest_candidate() == nullptr &&
         std::ranges::none_of(sources_,
                              [&](const Source& source) { return is_transferring(source); })) {
       return end_read(make_unexpected(context_.make_unavailable_error(describe_failure().message)));
@@ -91,7 +91,52 @@ class ReadOperation final : public Operation {
     TimePoint request_time = kNever;
     bool is_awaited = false;
     std::optional<Error> failure;
+    std::optional<ReadReply> candidate;  // Bytes that await the comparison with other sources.
   };
+
+  void handle_data(Source& source, ReadReply reply) {
+    if (!selection_) return return_reply(reply);
+    for (const Source& other : sources_) {
+      if (&other == &source || !other.candidate) continue;
+      if (const SharedBytes& data = other.candidate->data; have_same_prefix(data, reply.data)) {
+        return return_reply(data.size() < reply.data.size() ? *other.candidate : reply);
+      }
+    }
+    const auto voter_count = std::ranges::count_if(
+        sources_, [&](const Source& other) { return !context_.is_silent(other.server); });
+    if (voter_count <= 2 && reply.stored_size >= selection_->sufficient_size) {
+      return return_reply(reply);
+    }
+    source.is_awaited = false;
+    source.candidate = std::move(reply);
+    advance_read();
+  }
+
+  [[nodiscard]] const ReadReply* find_longest_candidate() const {
+    const ReadReply* longest = nullptr;
+    for (const Source& source : sources_) {
+      if (source.candidate &&
+          (longest == nullptr || source.candidate->stored_size > longest->stored_size)) {
+        longest = &*source.candidate;
+      }
+    }
+    return longest;
+  }
+
+  void use_unconfirmed_candidate(const ReadReply& candidate) {
+    const auto slow = std::ranges::find_if(sources_, [&](const Source& source) {
+      return source.is_awaited && !context_.is_silent(source.server);
+    });
+    if (slow == sources_.end() || !selection_->requires_slow_sources)
+      return return_reply(candidate);
+    end_read(make_error(ErrorCause::kUnavailable, "{} has not sent its bytes of {} at offset {}",
+                        context_.get_server_name(slow->server),
+                        storage::describe_upload(request_.key), request_.offset));
+  }
+
+  void return_reply(const ReadReply& reply) {
+    end_read(ReadResult{{reply.data, reply.end_digest}, std::nullopt, reply.owner});
+  }
 
   void ask_server(Source& source) {
     source.request_time = context_.now;
@@ -116,6 +161,9 @@ class ReadOperation final : public Operation {
     for (Source& source : sources_) {
       if (source.request_time == kNever) ask_server(source);
       if (is_expected_soon(source)) return;
+    }
+    if (const ReadReply* candidate = find_longest_candidate()) {
+      return use_unconfirmed_candidate(*candidate);
     }
     if (archive_.request_time == kNever) ask_archive();
     if (archive_.is_awaited || std::ranges::any_of(sources_, [&](const Source& source) {
@@ -251,6 +299,7 @@ class ReadOperation final : public Operation {
 
   const ReadRequest request_;
   const ReadPurpose purpose_;
+  const std::optional<SourceSelection> selection_;
   UploadState state_;
   Callback<ReadResult> callback_;
   TimePoint expiry_time_;
@@ -262,10 +311,16 @@ class ReadOperation final : public Operation {
 
 }  // namespace
 
+bool have_same_prefix(const SharedBytes& left, const SharedBytes& right) {
+  const std::size_t size = std::min(left.size(), right.size());
+  return std::ranges::equal(left.view.first(size), right.view.first(size));
+}
+
 void read_from_replicas(Context& context, ReadRequest request, ReadPurpose purpose,
-                        UploadState state, Callback<ReadResult> callback) {
-  context.start_operation(std::make_unique<ReadOperation>(context, std::move(request), purpose,
-                                                          std::move(state), std::move(callback)));
+                        UploadState state, Callback<ReadResult> callback,
+                        std::optional<SourceSelection> selection) {
+  context.start_operation(std::make_unique<ReadOperation>(
+      context, std::move(request), purpose, std::move(state), std::move(callback), selection));
 }
 
 }  // namespace haul::cluster

@@ -21,12 +21,25 @@ struct ReadResult {
   storage::Attempt owner;                       // Of the prefix that ends with the bytes.
 };
 
+// For the repair of a version without a Seal, whose copies may hold two contents. It takes bytes on
+// which two sources agree, and otherwise those of the longest copy. See models/fork.m.
+struct SourceSelection {
+  // Two sources cannot outvote each other, so the first of them that stores this size is used.
+  std::uint64_t sufficient_size = 0;
+  // Fail, instead of deciding without a source that acknowledges frames but is late to reply.
+  bool requires_slow_sources = false;
+};
+
+// Whether the ranges, which have one offset, are equal up to the end of the shorter one.
+bool have_same_prefix(const SharedBytes& left, const SharedBytes& right);
+
 // `state` is what the caller knows of the exported objects; the replicas add theirs. Fails with
 // kNotFound only if every source lacks the bytes, and with kDamaged if each lacks them or has
 // damaged ones. With read errors among them, it is kIo. A repair fails with kTimeout if all lack
 // them but a departing server that has long been silent. All become kRemoved if a replica has a
 // tombstone.
 void read_from_replicas(Context& context, ReadRequest request, ReadPurpose purpose,
-                        UploadState state, Callback<ReadResult> callback);
+                        UploadState state, Callback<ReadResult> callback,
+                        std::optional<SourceSelection> selection = std::nullopt);
 
 }  // namespace haul::cluster

@@ -71,7 +71,7 @@ void try_exempt_from_handoff(Context& context, const LocalCopies& copies, const 
         skip_replicated_bytes(context, key, own_copy, version->size, handle_exemption);
       }
     } else if (const auto& holders = version.error().departing_copies;
-               holders && fault == SourceFault::kUnreadable) {
+               holders && (fault == SourceFault::kUnreadable || fault == SourceFault::kFork)) {
       skip_unreplicated_bytes(context, key, own_copy, *holders, handle_exemption);
     }
   };

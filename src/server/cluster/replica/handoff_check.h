@@ -14,7 +14,7 @@ enum class SourceFault : std::uint8_t {
 };
 
 // Calls `handle_exemption` only if no query will return less after the handoff than before it.
-// That holds under the present map alone. See models/only_copy.m.
+// That holds under the present map alone. See models/only_copy.m and fork.m.
 void try_exempt_from_handoff(Context& context, const LocalCopies& copies, const VersionKey& key,
                              SourceFault fault, const std::function<void()>& handle_exemption);
 

@@ -15,6 +15,8 @@ constexpr Duration kRepairDelay = 1s;
 constexpr ExponentialBackoff kRepairBackoff{.first_delay = 50ms, .max_delay = 6400ms};
 // Read errors that last this long raise the alert and may end a handoff's wait. The repair goes on.
 constexpr std::uint32_t kPersistentErrorRetryCount = 12;
+// For about 15 s, a background repair waits for a slow source. Its disk may hang.
+constexpr std::uint32_t kSlowSourceRetryCount = 6;
 constexpr Duration kMaxRateBurst = 100ms;
 
 }  // namespace
@@ -134,6 +136,14 @@ void RepairQueue::schedule_repair(Position repair, TimePoint due_time) {
   queues_[repair->second.is_urgent].waiting.insert(repair);
 }
 
+RepairAttempt::SourcePolicy RepairQueue::select_source_policy(const Repair& repair) {
+  using Policy = RepairAttempt::SourcePolicy;
+  // The store accepts only this copy's content, which the comparison might never select.
+  if (repair.has_forked) return Policy::kFirstReply;
+  return repair.size == 0 && repair.retry_count < kSlowSourceRetryCount ? Policy::kCompareAll
+                                                                        : Policy::kComparePrompt;
+}
+
 void RepairQueue::run_step(Position repair) {
   Repair& state = repair->second;
   state.is_running = true;
@@ -142,7 +152,7 @@ void RepairQueue::run_step(Position repair) {
     state.attempt = std::make_shared<RepairAttempt>(context_, copies_, repair->first);
   WaitQueue& queue = queues_[state.is_urgent];
   ++queue.running_count;
-  state.attempt->run_step(state.size,
+  state.attempt->run_step(state.size, select_source_policy(state),
                           [this, repair, &queue](const Expected<RepairAttempt::Step>& step) {
                             --queue.running_count;
                             repair->second.is_running = false;
@@ -187,6 +197,7 @@ void RepairQueue::handle_failure(Position repair, const Error& error) {
   Repair& state = repair->second;
   state.lacks_space = state.attempt->lacks_space();
   const bool is_forked = state.attempt->is_forked();
+  state.has_forked |= is_forked;
   state.read_error_count = error.cause == ErrorCause::kIo ? state.read_error_count + 1 : 0;
   storage::UploadRecord record = std::exchange(state.attempt, nullptr)->get_record();
   if (state.retry_count >= kPersistentErrorRetryCount) state.failure = error.message;

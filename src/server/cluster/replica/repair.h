@@ -52,6 +52,7 @@ class RepairQueue {
     bool is_running = false;
     bool has_new_request = false;  // Since the running step began.
     bool is_counted = false;       // As unrepairable.
+    bool has_forked = false;       // An attempt has fetched bytes of another content.
     bool lacks_space = false;      // Since its last step.
     std::uint32_t retry_count = 0;
     std::uint32_t read_error_count = 0;  // Consecutive steps that failed with kIo.
@@ -77,6 +78,7 @@ class RepairQueue {
 
   [[nodiscard]] TimePoint get_start_time(bool is_urgent) const;
   void schedule_repair(Position repair, TimePoint due_time);
+  [[nodiscard]] static RepairAttempt::SourcePolicy select_source_policy(const Repair& repair);
   void run_step(Position repair);
   void handle_step(Position repair, const RepairAttempt::Step& step);
   void handle_failure(Position repair, const Error& error);

@@ -6,7 +6,9 @@ namespace haul::cluster {
 
 using storage::UploadRecord;
 
-void RepairAttempt::run_step(std::uint64_t requested_size, Callback<Step> callback) {
+void RepairAttempt::run_step(std::uint64_t requested_size, SourcePolicy policy,
+                             Callback<Step> callback) {
+  policy_ = policy;
   requested_size_ = requested_size;
   callback_ = std::move(callback);
   context_.store.find_record(key_, context_.defer_callback([this](Expected<UploadRecord> record) {
@@ -88,26 +90,32 @@ void RepairAttempt::fetch_data() {
   const ReadRequest request{key_, offset_,
                             needs_verified_source_ ? record_.state.seal : std::nullopt,
                             record_.state.removed_attempt};
-  read_from_replicas(context_, request, ReadPurpose::kRepair, record_.state,
-                     [this](const Expected<ReadResult>& result) {
-                       if (!result)
-                         return end_step(make_unexpected(result.error()), /*is_from_sources=*/true);
-                       const SharedBytes& data = result->range.data;
-                       if (!result->object || !result->object->is_partial) {
-                         compared_object_key_.clear();
-                         writer_->append_range(offset_, result->range, result->owner);
-                       } else if (offset_ == 0) {
-                         compared_object_key_ = result->object->key;
-                         writer_->append_range(0, result->range, result->owner);
-                       } else if (std::exchange(compared_object_key_, result->object->key) ==
-                                  result->object->key) {
-                         writer_->append_data(offset_, data, std::nullopt);
-                       } else {
-                         return append_object_prefix(*result->object, 0);
-                       }
-                       offset_ += data.size();
-                       commit_data(data.size());
-                     });
+  std::optional<SourceSelection> selection;
+  if (!record_.state.seal && policy_ != SourcePolicy::kFirstReply) {
+    selection = {.sufficient_size = requested_size_ > offset_ ? requested_size_ : get_target_size(),
+                 .requires_slow_sources = policy_ == SourcePolicy::kCompareAll};
+  }
+  read_from_replicas(
+      context_, request, ReadPurpose::kRepair, record_.state,
+      [this](const Expected<ReadResult>& result) {
+        if (!result) return end_step(make_unexpected(result.error()), /*is_from_sources=*/true);
+        const SharedBytes& data = result->range.data;
+        if (!result->object || !result->object->is_partial) {
+          compared_object_key_.clear();
+          writer_->append_range(offset_, result->range, result->owner);
+        } else if (offset_ == 0) {
+          compared_object_key_ = result->object->key;
+          writer_->append_range(0, result->range, result->owner);
+        } else if (std::exchange(compared_object_key_, result->object->key) ==
+                   result->object->key) {
+          writer_->append_data(offset_, data, std::nullopt);
+        } else {
+          return append_object_prefix(*result->object, 0);
+        }
+        offset_ += data.size();
+        commit_data(data.size());
+      },
+      selection);
 }
 
 // The object of a prefix has no digest for each range and no Seal, so the store compares it with

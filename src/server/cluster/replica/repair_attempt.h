@@ -14,12 +14,15 @@ class RepairAttempt : public std::enable_shared_from_this<RepairAttempt> {
     std::uint64_t fetched_bytes = 0;
   };
 
+  // For a version without a Seal; see SourceSelection.
+  enum class SourcePolicy : std::uint8_t { kCompareAll, kComparePrompt, kFirstReply };
+
   RepairAttempt(Context& context, const LocalCopies& copies, VersionKey key)
       : context_(context), copies_(copies), key_(std::move(key)) {}
 
   // Fetches and commits one read. The goal is what the record needs, and at least `requested_size`.
   // After a failure, the attempt takes no further step.
-  void run_step(std::uint64_t requested_size, Callback<Step> callback);
+  void run_step(std::uint64_t requested_size, SourcePolicy policy, Callback<Step> callback);
   // As of the latest step.
   [[nodiscard]] const storage::UploadRecord& get_record() const { return record_; }
   [[nodiscard]] bool lacks_space() const {
@@ -48,6 +51,7 @@ class RepairAttempt : public std::enable_shared_from_this<RepairAttempt> {
   const LocalCopies& copies_;
   const VersionKey key_;
   std::uint64_t requested_size_ = 0;
+  SourcePolicy policy_ = SourcePolicy::kCompareAll;
   Callback<Step> callback_;
   storage::UploadRecord record_;
   std::unique_ptr<storage::CopyWriter> writer_;

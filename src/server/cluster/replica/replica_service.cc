@@ -117,7 +117,8 @@ void ReplicaService::handle_request(const Requester& requester, const ReadReques
       return context_.send_reply(requester,
                                  ReadReply{.data = std::move(data->data),
                                            .end_digest = data->end_digest,
-                                           .owner = record.find_copy_owner()},
+                                           .owner = record.find_copy_owner(),
+                                           .stored_size = record.copy.get_stored_size()},
                                  Channel::kBulk);
     }
     context_.send_reply(
