@@ -10,7 +10,7 @@ exported object decides. That replica alone is used only when all others have an
 
 **Rejected.** Comparing digests in the quorum works only at equal sizes, which a growing upload rarely has.
 
-**Not covered.** The differing copy stays until a Seal selects the content, so such a version has two good copies. If one of them is then lost, repair can copy the wrong one.
+**Not covered.** The differing copy stays until a Seal selects the content, so such a version has two good copies. If one of them is then lost, repair [takes the longer content](repair_copies_uncommitted_fork.md).
 
 **Cost.** A partial read transfers each range once more between servers. With one replica down and a second damaged, it is unavailable.
 

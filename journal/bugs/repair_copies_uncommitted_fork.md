@@ -1,16 +1,27 @@
-# A new replica copies the uncommitted side of a fork (open)
+# A new replica copied the uncommitted side of a fork
 
-**Found by** a random cluster seed, once [the uptime's timer](../proven-age.md) had shifted its schedule. The seed had no clock fault and no erasure.
+**Found by** a random cluster seed (1 of about 760), once [the uptime's timer](../proven-age.md) had shifted its schedule. The seed had no clock fault and no erasure.
 
 **How it showed.** Restored agent state had sent two contents of one log, which was never sealed. One replica had 70,090 bytes of one, and two servers had
 98,028 bytes of the other. A wiped replica then fetched the shorter one. The handoff that was draining one of the two waited for good, with
-"has different bytes on two replicas". Without a handoff, `get --partial` stays unavailable. No byte is lost.
+"has different bytes on two replicas". Without a handoff, `get --partial` stayed unavailable.
 
-**Cause.** Repair reads from any one source, and only a Seal selects between two contents; see [the earlier fix](forked_replicas_return_different_ranges.md).
+**Cause.** Repair took the first reply, and only a Seal selected between two contents; see [the earlier fix](forked_replicas_return_different_ranges.md).
 
-**Options, not built.** Ending the handoff with the leaving server as a former holder would leave the version unreadable. Comparing two sources in each repair doubles its traffic, and
-fails when only one source answers. Dropping the shorter copy changes a rule of commits, since that copy may have been acknowledged, so it needs a model first.
+**Fix** (`models/fork.m`). The repair of a version without a Seal takes bytes on which two sources agree, and otherwise those of the longest copy. It frees nothing.
+With two sources neither can be outvoted, so the first that has the needed size is used, at no extra cost. A background repair waits about 15 s for a
+slow source, and an urgent one 2 s. A copy that has refused the selected bytes tries every source. A handoff whose receiver has met a fork ends once it has as many bytes as the leaving server.
 
-**Workaround.** Remove that version.
+**Rejected.**
 
-**Test.** `ForkTest.WipedReplicaRegainsTheCommittedContent`, an expected failure.
+- Dropping the shorter copy: the model loses committed bytes (`DROP_SHORTER`).
+- The longest copy alone: a handoff then always copies an uncommitted content that is longer (`PREFER_AGREEMENT`).
+- Copying nothing while two sources differ: it doubles the traffic of each repair of a running upload, leaves one copy of the committed bytes, and cannot
+  apply while one source is silent.
+
+**Cost.** In a handoff, which has three sources, each range of an unsealed version is transferred twice. Elsewhere that happens only if the first source is too short.
+
+**Not covered.** [The uncommitted content may be the longer one](longer_uncommitted_fork_blocks_queries.md).
+
+**Tests.** `ForkTest.WipedReplicaRegainsTheCommittedContent`, `HandoffCopiesTheContentOnWhichTwoServersAgree`, `RepairUsesTheShorterCopyIfTheLongerOneNeverArrives`
+and `RepairExtendsACopyOfTheShorterContent`.

@@ -1,0 +1,19 @@
+# A forged document version outlasted a stolen server key
+
+**Found by** reading the code. A modified server could write a suspension or an order with version 2^64-1. The next write overflowed to 0, and reported success without any effect.
+
+**Fix.** A server accepts from a peer at most 2^62 plus 2^20 for each second of its wall clock (`compute_max_document_version`), as [for epochs](stolen_key_exhausts_version_order.md).
+The real servers can replace whatever they accepted, from the next second on. Versions that no attack has raised are counters, times in milliseconds, or
+request states below 2^56, so no clock and no stored document of any release meets the limit.
+
+A document above the limit fails a read of its key, but delays no catch-up, which would let one document stop every new server.
+Stored documents load unchecked, since a confirmed order may have replaced a forged one. A write over a stored 2^64-1 now fails, and names the recovery.
+
+**Rejected.** A fixed limit has a highest version too. A limit on each step stops an empty disk from catching up.
+
+**Cost.** After an attack, a server whose clock is behind lacks the affected documents until its clock passes their versions.
+
+**Not covered (open).** A truck that connects to the modified server takes any version of a configuration or certificate from it, and then only higher ones.
+A forged certificate order with a future version also makes the delivery of real certificates fail as "newer", until `documents/` is deleted.
+
+**Tests.** `DocumentReplicatorTest.NoPeerExhaustsTheVersionsOfADocument`, `AServerWithAnUnsetClockAcceptsVersionsFromAnyClock` and `AStoredExcessiveVersionStaysAndStopsNoCatchUp`.
