@@ -22,7 +22,7 @@ Only the last was built; the figures of the others are calculated.
 ## Design
 
 Every 750 ms the agent writes the new bytes of all captures as one frame into `.haul-captures/journal`, syncs that file, and only then offers the bytes
-to their uploads. The first append after a pause is synced at once. When the 1 MiB are used, the captures are synced and the journal starts again.
+to their uploads. The first append after a pause is synced at once. When its 512 KiB are used, the captures are synced and the journal starts again.
 A start replays it. More than 24 KiB of one log, and every change other than an append, sync the capture directly.
 
 The record is written once, with `relies_on_capture`: the capture then stands for the hash state, so `models/growing.m` applies unchanged. An update in

@@ -1,19 +1,22 @@
 """Followed logs that are truncated or updated in place, and their captures."""
 
+import fcntl
 import hashlib
 import json
 import os
 import signal
 import sqlite3
+import struct
 import subprocess
 
 import pytest
 
 from harness import compute_sha256, open_route, wait_until
 from harness.agents import Agent
-from harness.mounts import mount_file_system
+from harness.mounts import mount_ext4, mount_file_system
 
 FOLLOW_RULE = 'rule = [{pattern = "engine.log", follow = true}]\n'
+EXT4_IOC_SHUTDOWN, EXT4_NO_LOG_FLUSH = 0x8004587D, 2
 
 
 def wait_for_hashes(agent, contents):
@@ -123,6 +126,32 @@ def test_capture_gives_its_space_back_and_returns(testbed):
         writer.truncate(0)
         agent.run_control("resume")
         wait_for_hashes(agent, [content])
+
+
+@pytest.mark.privileged
+def test_sent_lines_survive_a_power_loss_that_the_log_does_not(testbed):
+    agent = Agent(open_route(testbed), FOLLOW_RULE)
+    mount_ext4(testbed, agent.spool, "-b", "4096")
+    [image] = agent.spool.parent.glob("*disk.img")
+    agent.start()
+    lines = [os.urandom(1000).hex() + "\n" for _ in range(6)]
+    with (agent.spool / "engine.log").open("ab", buffering=0) as writer:
+        for line in lines:
+            writer.write(line.encode())
+            wait_until(lambda: count_stored_bytes(agent) == writer.tell(), "the commit")
+        fcntl.ioctl(writer, EXT4_IOC_SHUTDOWN, struct.pack("I", EXT4_NO_LOG_FLUSH))
+        agent.process.kill()
+    subprocess.run(["umount", agent.spool], check=True)
+    mount_file_system(testbed, agent.spool, "-o", "loop", image)
+    (agent.spool / "engine.log").unlink(missing_ok=True)
+    boot_id_path = testbed.make_path("boot_id")
+    boot_id_path.write_text("00000000-0000-0000-0000-000000000001\n")
+    script = 'mount --bind "$0" /proc/sys/kernel/random/boot_id && exec "$@"'
+    wrapper = ["unshare", "--mount", "sh", "-c", script, str(boot_id_path)]
+    assert agent.start("--once", wrapper=wrapper).wait() == 0
+    assert agent.fetch_text("engine.log") == "".join(lines)
+    assert count_stored_bytes(agent) == sum(map(len, lines))
+    assert [record["cause"] for record in agent.list_gap_records("engine.log")] == ["reboot"]
 
 
 def test_copy_continues_a_log_without_a_capture(testbed):

@@ -8,7 +8,7 @@ namespace haul::agent {
 namespace {
 
 constexpr std::string_view kJournalName = "journal";
-constexpr std::size_t kJournalSize = kMebibyte;
+constexpr std::size_t kJournalSize = 512 * kKibibyte;
 constexpr std::size_t kBlockSize = 4 * kKibibyte;
 // A second copy of more bytes would cost more than the sync of their capture.
 constexpr std::size_t kMaxAppendSize = 24 * kKibibyte;
@@ -52,7 +52,9 @@ Expected<std::vector<std::shared_ptr<CaptureFile>>> CaptureJournal::load_capture
   HAUL_TRY(appends);
   for (const auto& [base_name, is_directory] : *entries) {
     const std::string path = directory + base_name;
-    if (is_directory || path.size() != make_capture_path(0).size()) continue;
+    if (is_directory || path.size() != make_capture_path(0).size() ||
+        base_name.find_first_not_of("0123456789abcdef") != std::string::npos)
+      continue;
     const auto file = captures.open_file(path, /*creates_file=*/false).and_then([&](auto opened) {
       return CaptureFile::load_file(std::move(opened), *appends, boot_id);
     });
@@ -73,6 +75,7 @@ Expected<std::vector<std::shared_ptr<CaptureFile>>> CaptureJournal::load_capture
 
 std::vector<bool> CaptureJournal::sync_captures(SpoolFileSystem& spool, CaptureFileSystem& captures,
                                                 const std::vector<CaptureSync>& syncs) {
+  if (!file_ && !syncs.empty()) std::ignore = create_file(spool, captures);
   JournalFrame frame;
   std::vector<bool> results(syncs.size());
   std::size_t data_size = 0;
@@ -88,7 +91,7 @@ std::vector<bool> CaptureJournal::sync_captures(SpoolFileSystem& spool, CaptureF
     results[index] = true;
   }
   const bool is_written =
-      !frame.appends.empty() && write_frame(spool, captures, encode_frame(encode_tagged(frame)));
+      !frame.appends.empty() && file_ && write_frame(encode_frame(encode_tagged(frame)));
   for (std::size_t index = 0; index < syncs.size(); ++index) {
     if (results[index] && is_written) {
       unsynced_captures_.insert(syncs[index].file);
@@ -100,22 +103,24 @@ std::vector<bool> CaptureJournal::sync_captures(SpoolFileSystem& spool, CaptureF
   return results;
 }
 
-Expected<> CaptureJournal::write_frame(SpoolFileSystem& spool, CaptureFileSystem& captures,
-                                       Buffer frame) {
+Expected<> CaptureJournal::create_file(SpoolFileSystem& spool, CaptureFileSystem& captures) {
+  const auto file = create_private_file(spool, captures, get_journal_path());
+  HAUL_TRY(file);
+  // Block by block, since the kernel caches a large write in large pages, and writes back a whole
+  // page when one of its bytes changes.
+  Expected<> result;
+  for (std::size_t offset = 0; result && offset < kJournalSize; offset += kBlockSize)
+    result = (*file)->write(offset, Buffer(kBlockSize));
+  if (result) result = (*file)->sync();
+  if (result) result = spool.sync_directory(std::string(kCaptureDirectory));
+  if (!result) std::ignore = spool.remove_file(get_journal_path());
+  HAUL_TRY(result);
+  file_ = *file;
+  return {};
+}
+
+Expected<> CaptureJournal::write_frame(Buffer frame) {
   frame.resize((frame.size() + kBlockSize - 1) / kBlockSize * kBlockSize);
-  if (!file_) {
-    const auto file = create_private_file(spool, captures, get_journal_path());
-    HAUL_TRY(file);
-    // Block by block, since the kernel caches a large write in large pages, and writes back a whole
-    // page when one of its bytes changes.
-    Expected<> result;
-    for (std::size_t offset = 0; result && offset < kJournalSize; offset += kBlockSize)
-      result = (*file)->write(offset, Buffer(kBlockSize));
-    if (result) result = spool.sync_directory(std::string(kCaptureDirectory));
-    if (!result) std::ignore = spool.remove_file(get_journal_path());
-    HAUL_TRY(result);
-    file_ = *file;
-  }
   if (end_offset_ + frame.size() > kJournalSize) {
     for (const auto& entry : unsynced_captures_) {
       // A capture whose sync has failed never uses the journal again.

@@ -34,7 +34,8 @@ class CaptureJournal {
   bool remove_files(SpoolFileSystem& spool, std::vector<std::string> paths);
 
  private:
-  Expected<> write_frame(SpoolFileSystem& spool, CaptureFileSystem& captures, Buffer frame);
+  Expected<> create_file(SpoolFileSystem& spool, CaptureFileSystem& captures);
+  Expected<> write_frame(Buffer frame);
 
   std::shared_ptr<WritableFile> file_;
   std::uint64_t end_offset_ = 0;

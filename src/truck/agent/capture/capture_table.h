@@ -62,6 +62,9 @@ class CaptureTable final : public Task {
  private:
   struct LoadResult;
 
+  // Each holds up to two descriptors.
+  static constexpr std::size_t kMaxGenerationCount = 4096;
+
   [[nodiscard]] CaptureSettings make_settings() const;
   void schedule_update(TimePoint time = {}) { deadline_ = std::min(deadline_, time); }
   void start_loading();

@@ -52,6 +52,9 @@ struct Generation {
   bool is_gap_saved = false;
   std::function<void()> change_handler;
 
+  void notify_transfer() const {
+    if (change_handler) change_handler();
+  }
   [[nodiscard]] const CaptureHeader& get_header() const { return state.header; }
   [[nodiscard]] bool is_rotated() const {
     return (!state.source && !is_opening) || !state.is_in_spool ||

@@ -73,7 +73,12 @@ void LogReader::read_log(const CaptureSettings& settings, const ReadRequest& req
   state_.error.reset();
   Expected<> result = is_new_ ? open_source(settings, request) : Expected<>();
   if (result && request.is_poll) result = find_path(*settings.spool, request.other_path);
+  const bool was_captured = header_.captured_size == header_.stat.size;
   if (result) result = update_content(settings, request);
+  if (was_captured && request.may_capture && header_.captured_size < header_.stat.size) {
+    spdlog::warn("uploading {:?} without a capture, since {} has too little space or is unwritable",
+                 header_.name, kCaptureDirectory);
+  }
   if (!result && result.error().cause == ErrorCause::kCancelled) {
     if (!header_.is_source_short || header_.gap_cause != GapCause::kReboot)
       header_.source_stat.reset();
@@ -185,9 +190,6 @@ Expected<std::uint64_t> LogReader::adapt_to_space(const CaptureSettings& setting
   const std::uint64_t spare_bytes =
       space->free_bytes - std::min(space->free_bytes, settings.min_free_bytes);
   if (header_.captured_size > 0 && (!may_capture || spare_bytes < margin)) {
-    if (may_capture)
-      spdlog::warn("reading {:?} without a capture: free_bytes={}", header_.name,
-                   space->free_bytes);
     HAUL_TRY(compare_all_bytes(0));
   }
   if (!may_capture || remaining_backoff_count_ > 0) return 0;

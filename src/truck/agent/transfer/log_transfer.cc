@@ -171,8 +171,7 @@ bool LogTransfer::is_held() const {
 void LogTransfer::set_requested(bool is_requested) {
   if (generation_ == nullptr || file_.is_requested == is_requested) return;
   file_.is_requested = generation_->is_requested = is_requested;
-  if (const Generation* gap = generation_->gap_record; gap != nullptr && gap->change_handler)
-    gap->change_handler();
+  if (generation_->gap_record != nullptr) generation_->gap_record->notify_transfer();
   // It shows what the log had at the request, which a truncation may soon replace.
   if (is_requested) captures_.request_poll(*generation_);
   stop_upload();
@@ -234,9 +233,8 @@ void LogTransfer::replace_superseded_record() {
   const std::uint64_t number = get_record().number;
   std::string name = header.name;
   if (generation_->reader && generation_->is_rotated()) {
-    // Generations without a source may be many, and have no order under a common name.
-    const std::string suffix = (generation_->state.source ? "" : fmt::format(".{:016x}", header.id))
-                                   .append(kDeletedLogSuffix);
+    // Under a common name, they would have no order.
+    const std::string suffix = fmt::format(".{:016x}{}", header.id, kDeletedLogSuffix);
     name = generation_->state.source && header.path != header.name && header.path != get_name()
                ? header.path
                : get_directory(name) + add_suffix(get_base_name(name), suffix);

@@ -1,0 +1,188 @@
+// The part of CaptureTable that assigns the files of the spool to generations.
+#include <algorithm>
+
+#include "truck/agent/capture/capture_table.h"
+
+namespace haul::agent {
+namespace {
+
+constexpr Duration kMatchInterval = 200ms;
+// How long a generation and a closed copy wait for each other, and an open copy at most.
+constexpr Duration kCopyTimeout = 3s;
+constexpr Duration kOpenCopyTimeout = 1min;
+constexpr std::size_t kMaxCandidateCount = 1024;
+
+}  // namespace
+
+bool CaptureTable::route_observation(const std::string& path, const std::optional<FileStat>& stat) {
+  const auto has_file = [&](const Generation& generation) {
+    return stat && !generation.is_removed && (generation.state.source || generation.is_opening) &&
+           is_same_file(*stat, generation.state.version.stat);
+  };
+  // Each hard link may have a generation.
+  const bool has_owner = std::ranges::any_of(generations_, [&](const Generation& generation) {
+    return has_file(generation) && generation.get_header().path == path;
+  });
+  bool is_routed = has_owner;
+  for (Generation& generation : generations_) {
+    const bool is_present_path =
+        generation.state.is_in_spool && generation.get_header().path == path;
+    if (!has_file(generation)) {
+      generation.link_paths.erase(path);
+      if (is_present_path) request_poll(generation);
+    } else if (is_present_path) {
+      if (generation.state.is_verified && *stat != generation.state.version.stat)
+        request_poll(generation);
+    } else if (generation.get_header().path == path ||
+               (!has_owner && !generation.link_paths.contains(path))) {
+      generation.other_path = path;
+      is_routed = true;
+      request_poll(generation);
+    }
+  }
+  for (SourceCandidate& candidate : candidates_) {
+    if (is_routed || !stat || !is_same_file(*stat, candidate.stat)) continue;
+    if (candidate.path != path && !candidate.is_recovered && !candidate.log_name.empty())
+      candidate.log_name = path;
+    candidate.path = path;
+    is_routed = true;
+    next_match_time_ = {};
+    schedule_update();
+  }
+  return is_routed;
+}
+
+bool CaptureTable::offer_file(const std::string& path, const QueuedFile& file,
+                              const std::string& log_name) {
+  SourceCandidate candidate{.path = path,
+                            .stat = file.stat,
+                            .observation_time = context_.now,
+                            .modification_time = file.modification_time,
+                            .log_name = log_name};
+  bool is_source = false;
+  bool is_copy = false;
+  for (const Generation& generation : generations_) {
+    const CaptureHeader& header = generation.get_header();
+    is_source |= generation.awaits_source() && is_last_source(header, path, file.stat);
+    is_copy |= !generation.is_removed && may_be_copy(header, candidate);
+    candidate.is_at_log_name |= header.name == path;
+  }
+  if (!file.is_original && (is_source || (is_copy && !candidate.is_at_log_name &&
+                                          candidates_.size() < kMaxCandidateCount))) {
+    candidates_.push_back(std::move(candidate));
+    next_match_time_ = {};
+    schedule_update();
+    return true;
+  }
+  if (log_name.empty() || !has_room()) return false;
+  start_generation(candidate);
+  generations_.back().failure_count = file.failure_count;
+  return true;
+}
+
+// The file holds the next generation, unless it is a copy that has changed.
+void CaptureTable::release_source(Generation& generation) {
+  const GenerationState& state = generation.state;
+  const CaptureHeader& header = state.header;
+  SourceCandidate candidate{
+      .path = header.path,
+      .stat = state.version.stat,
+      .file = std::exchange(generation.state.released_file, nullptr),
+      .observation_time = context_.now,
+      .modification_time = context_.now,
+      .log_name = state.is_in_spool ? header.path : header.name,
+      .creation_time_ns = std::max(generation.intact_system_time.count(), header.creation_time_ns)};
+  candidate.start_time_ns = candidate.creation_time_ns;
+  next_match_time_ = {};
+  if (state.is_in_spool && (header.path != header.name || !has_room())) {
+    observer_->request_observation(header.path);
+  } else if (header.source_stat) {
+    candidates_.push_back(std::move(candidate));
+  } else if (has_room()) {
+    start_generation(candidate);
+  }
+}
+
+bool CaptureTable::may_end_generation(const Generation& generation) {
+  const CaptureHeader& header = generation.get_header();
+  if (!has_scanned_spool_ || is_stopping_) return false;
+  schedule_update(context_.now + kMatchInterval);
+  return (context_.now >= generation.modification_time + kCopyTimeout ||
+          generation.read_time == TimePoint{}) &&
+         !(header.source_stat && context_.volumes.may_be_on_absent_volume(header.path)) &&
+         std::ranges::none_of(candidates_, [&](const SourceCandidate& candidate) {
+           return is_last_source(header, candidate.path, candidate.stat) ||
+                  may_be_copy(header, candidate);
+         });
+}
+
+void CaptureTable::match_candidates() {
+  if (candidates_.empty() || is_matching_) return;
+  if (context_.now < next_match_time_) return schedule_update(next_match_time_);
+  is_matching_ = true;
+  next_match_time_ = context_.now + kMatchInterval;
+  MatchJob job{make_settings(), {candidates_.begin(), candidates_.end()}};
+  job.matches_copies = has_scanned_spool_;
+  std::vector<Generation*> waiting_generations;
+  for (Generation& generation : generations_) {
+    if (generation.awaits_source() && !generation.is_busy) {
+      generation.is_busy = true;
+      waiting_generations.push_back(&generation);
+      job.readers.push_back(generation.reader);
+    } else if (!generation.is_removed && !generation.get_header().has_ended) {
+      job.open_generations.push_back(generation.state);
+    }
+  }
+  jobs_.submit_job(std::move(job), [this, waiting_generations](std::vector<SourceMatch> matches) {
+    is_matching_ = false;
+    schedule_update();
+    for (Generation* generation : waiting_generations)
+      apply_state(*generation, generation->reader->get_state());
+    // Candidates are only appended while the job runs.
+    auto candidate = candidates_.begin();
+    for (SourceMatch& match : matches) handle_match(std::move(match), candidate++);
+  });
+}
+
+void CaptureTable::handle_match(SourceMatch match, std::list<SourceCandidate>::iterator position) {
+  const TimePoint now = context_.now;
+  const bool has_moved = position->path != match.candidate.path;
+  if (!is_unmodified(position->stat, match.candidate.stat)) position->modification_time = now;
+  position->stat = match.candidate.stat;
+  position->file = match.candidate.file;
+  const Duration age = now - position->observation_time;
+  // An ordinary file needs no upload before its close, but a log needs its capture at once.
+  const bool may_be_copy = match.resembles_generation ||
+                           (position->log_name.empty() && match.is_closed && !match.is_missing);
+  const bool has_waited = has_scanned_spool_ && age >= kCopyTimeout && match.is_closed &&
+                          now >= position->modification_time + kCopyTimeout;
+  if (!match.reader &&
+      ((match.is_missing && has_moved) ||
+       (may_be_copy && !has_waited && (age < kOpenCopyTimeout || !has_scanned_spool_))))
+    return;
+  SourceCandidate candidate = std::move(*position);
+  candidates_.erase(position);
+  if (match.reader) {
+    Generation& generation = *std::ranges::find(generations_, match.reader, &Generation::reader);
+    generation.modification_time = candidate.modification_time;
+    generation.other_path = candidate.path;
+    return request_poll(generation);
+  }
+  for (const Generation& generation : generations_) {
+    const CaptureHeader& header = generation.get_header();
+    if (!generation.awaits_source() || !is_last_source(header, candidate.path, candidate.stat))
+      continue;
+    // The log has changed at some time after the last write that the agent has seen.
+    candidate.start_time_ns = header.stat.modification_time_ns;
+    candidate.creation_time_ns = candidate.stat.modification_time_ns;
+    candidate.log_name = header.name;
+    candidate.may_start_generation = true;
+  }
+  if (!candidate.log_name.empty() && candidate.may_start_generation && has_room())
+    return start_generation(candidate, match.start_offset);
+  if (candidate.is_recovered) return observer_->request_observation(candidate.path);
+  observer_->handle_ordinary_file(candidate.path, candidate.stat);
+  observer_->request_observation(candidate.path);
+}
+
+}  // namespace haul::agent

@@ -1,0 +1,234 @@
+// The part of CaptureTable that loads, syncs and removes the captures.
+#include <spdlog/spdlog.h>
+
+#include <algorithm>
+
+#include "truck/agent/capture/capture_table.h"
+
+namespace haul::agent {
+namespace {
+
+// Each sync of appends writes one block, and delays their upload; see journal/flash-wear.md.
+constexpr Duration kSyncInterval = 750ms;
+constexpr Duration kCleanupRetryInterval = 10s;
+
+// Whether `header` differs from `old_header` only by further bytes.
+bool is_append(const CaptureHeader& old_header, CaptureHeader header) {
+  if (header.captured_size < old_header.captured_size) return false;
+  header.stat.size = old_header.stat.size;
+  header.stat.modification_time_ns = old_header.stat.modification_time_ns;
+  header.captured_size = old_header.captured_size;
+  header.uncaptured_state = old_header.uncaptured_state;
+  header.written_back_size = old_header.written_back_size;
+  return header == old_header;
+}
+
+bool needs_sync(const Generation& generation) {
+  const std::optional<CaptureHeader>& published = generation.published_header;
+  const CaptureHeader& header = generation.get_header();
+  return !generation.is_opening && !generation.is_removed &&
+         (!published || published->stat != header.stat || !is_append(*published, header) ||
+          published->captured_size != header.captured_size);
+}
+
+}  // namespace
+
+struct CaptureTable::LoadResult {
+  Expected<std::vector<std::shared_ptr<CaptureFile>>> captures;
+  std::vector<std::pair<OpenLog, FileStat>> logs;
+  VolumeIdentity volume;
+  std::uint64_t device = 0;
+};
+
+void CaptureTable::start_loading() {
+  if (is_stopping_) return;
+  if (is_loading_ && !load_error_ && context_.now >= load_time_ + kStallTimeout) {
+    load_error_ = {ErrorCause::kTimeout, "the spool directory does not respond"};
+    observer_->record_error(*load_error_);
+  }
+  if (!is_loading_) load_time_ = context_.now;
+  if (!load_error_) schedule_update(load_time_ + kStallTimeout);
+  if (std::exchange(is_loading_, true)) return;
+  std::vector<FileRecord> records;
+  for (const auto& [number, record] : context_.store.get_state().records) {
+    if (record.is_followed && !record.is_complete && !record.path.starts_with(kCaptureDirectory))
+      records.push_back(record);
+  }
+  jobs_.submit_job(
+      [settings = make_settings(), recover_logs = context_.config.recover_logs, records,
+       logs = std::exchange(inherited_logs_, {})]() mutable {
+        SpoolFileSystem& spool = *settings.spool;
+        LoadResult result{.volume = spool.read_volume("").value_or(VolumeIdentity{}),
+                          .device = spool.read_space().value_or(SpoolSpace{}).device};
+        result.captures =
+            CaptureJournal::load_captures(spool, *settings.captures, settings.boot_id);
+        std::vector<LogLocation> locations;
+        for (const auto& capture :
+             result.captures.value_or(decltype(result.captures)::value_type{})) {
+          const CaptureHeader header = capture->get_header();
+          if (!header.source_stat || (header.is_complete && header.path != header.name)) continue;
+          locations.push_back({header.name, header.path, header.moved_path, *header.source_stat});
+        }
+        if (recover_logs && logs.empty()) logs = recover_logs(std::move(locations), records);
+        for (const OpenLog& log : logs)
+          result.logs.emplace_back(log, log.file->read_stat().value_or(FileStat{}));
+        return result;
+      },
+      std::bind_front(&CaptureTable::finish_loading, this));
+}
+
+void CaptureTable::finish_loading(LoadResult result) {
+  is_loaded_ = true;
+  load_error_.reset();
+  volume_id_ = result.volume.id;
+  if (volume_id_ != 0) context_.volumes.handle_reading("", result.volume);
+  device_ = result.device;
+  schedule_update();
+  if (!result.captures) {
+    spdlog::error("cannot load the captures: {}", result.captures.error().message);
+    observer_->record_error(result.captures.error());
+    result.captures = {};
+    cleanup_time_ = kNever;
+  }
+  for (const std::shared_ptr<CaptureFile>& capture : *result.captures) {
+    GenerationState state{capture->get_header(), capture};
+    state.header.stat.device = device_;
+    next_number_ = state.header.number + 1;
+    context_.volumes.handle_file(make_capture_path(state.header.id));
+    Generation& generation = add_generation(std::move(state));
+    observer_->handle_generation(generation);
+    if (generation.get_header().source_stat)
+      observer_->request_observation(generation.get_header().path);
+  }
+  for (const auto& [log, stat] : result.logs) {
+    candidates_.push_back({.path = log.path,
+                           .stat = stat,
+                           .file = log.file,
+                           .observation_time = context_.now,
+                           .modification_time = context_.now,
+                           .log_name = log.name,
+                           .is_recovered = true,
+                           .may_start_generation = !log.has_capture});
+  }
+}
+
+// A change other than an append is rare, and is synced at once.
+void CaptureTable::sync_captures() {
+  if (is_syncing_) return;
+  const auto is_urgent = [this](const Generation& generation) {
+    return needs_sync(generation) &&
+           (is_stopping_ || !generation.published_header ||
+            !is_append(*generation.published_header, generation.get_header()));
+  };
+  if (generations_.empty()) return remove_directory();
+  if (std::ranges::none_of(generations_, needs_sync)) return;
+  const bool is_due = context_.now >= next_sync_time_;
+  if (!is_due && std::ranges::none_of(generations_, is_urgent))
+    return schedule_update(next_sync_time_);
+  std::vector<CaptureSync> syncs;
+  std::vector<std::pair<Generation*, GenerationState>> snapshots;
+  for (Generation& generation : generations_) {
+    if (!(is_due ? needs_sync(generation) : is_urgent(generation))) continue;
+    const CaptureHeader& header = generation.get_header();
+    const bool is_appended = generation.published_header && generation.is_durable &&
+                             is_append(*generation.published_header, header);
+    if (!is_urgent(generation)) next_sync_time_ = context_.now + kSyncInterval;
+    snapshots.emplace_back(&generation, GenerationState{header, generation.state.capture});
+    // The upload makes uncaptured bytes durable.
+    if (!generation.state.capture ||
+        (is_appended && !header.is_updated && header.captured_size == generation.durable_size)) {
+      snapshots.back().second.capture.reset();
+      continue;
+    }
+    syncs.push_back(
+        {generation.state.capture, header.id,
+         is_appended && !header.is_updated ? std::optional(generation.durable_size) : std::nullopt,
+         header.captured_size, header.stat.modification_time_ns});
+  }
+  is_syncing_ = true;
+  jobs_.submit_job(
+      [journal = journal_, settings = make_settings(), syncs = std::move(syncs)] {
+        return journal->sync_captures(*settings.spool, *settings.captures, syncs);
+      },
+      [this, snapshots = std::move(snapshots)](const std::vector<bool>& results) {
+        is_syncing_ = false;
+        schedule_update();
+        auto result = results.begin();
+        for (const auto& [generation, state] : snapshots) {
+          if (state.capture) generation->is_durable = *result++;
+          if (generation->is_removed) continue;
+          generation->durable_size = generation->is_durable ? state.header.captured_size : 0;
+          generation->published_header = state.header;
+          generation->file->set_stat(state.header.stat);
+          generation->notify_transfer();
+        }
+      });
+}
+
+void CaptureTable::remove_directory() {
+  if (context_.now < cleanup_time_) return schedule_update(cleanup_time_);
+  cleanup_time_ = kNever;
+  is_syncing_ = true;
+  jobs_.submit_job([journal = journal_, spool = context_.config.file_system,
+                    paths = erased_paths_] { return journal->remove_files(*spool, paths); },
+                   [this](bool is_removed) {
+                     is_syncing_ = false;
+                     if (is_removed) erased_paths_.clear();
+                     if (!is_removed)
+                       cleanup_time_ =
+                           std::min(cleanup_time_, context_.now + kCleanupRetryInterval);
+                     schedule_update();
+                   });
+}
+
+void CaptureTable::remove_generation(Generation& generation, std::function<void(bool)> completion) {
+  generation.is_removed = true;
+  generation.change_handler = nullptr;
+  generation.rule = nullptr;
+  if (generation.gap_record != nullptr) {
+    generation.gap_record->parent = nullptr;
+    generation.gap_record->notify_transfer();
+  }
+  if (generation.parent != nullptr) {
+    generation.parent->is_gap_saved = true;
+    generation.parent->gap_record = nullptr;
+  }
+  // Without the state, only this mark keeps an earlier generation from becoming the latest version.
+  std::vector<std::shared_ptr<CaptureFile>> earlier_captures;
+  for (const Generation& other : generations_) {
+    if (other.get_header().name == generation.get_header().name && !other.is_removed &&
+        other.get_header().number < generation.get_header().number && other.state.capture &&
+        generation.get_header().stat.size > 0 && !generation.is_opening &&
+        !generation.get_header().has_unknown_order)
+      earlier_captures.push_back(other.state.capture);
+  }
+  generation.removal = [this, &generation, earlier_captures, completion = std::move(completion)] {
+    const std::string path = make_capture_path(generation.get_header().id);
+    jobs_.submit_job(
+        [spool = context_.config.file_system, earlier_captures, path,
+         capture = generation.state.capture] {
+          for (const auto& earlier : earlier_captures) std::ignore = earlier->mark_superseded();
+          const bool is_unlinked = capture && spool->remove_file(path) &&
+                                   spool->sync_directory(std::string(kCaptureDirectory));
+          return std::pair(is_unlinked, is_unlinked || (capture && capture->erase_content()));
+        },
+        [this, &generation, path, completion](std::pair<bool, bool> result) {
+          const auto [is_unlinked, is_gone] = result;
+          if (is_gone && !is_unlinked && erased_paths_.size() < kMaxGenerationCount)
+            erased_paths_.push_back(path);
+          generation.file.reset();
+          schedule_update();
+          completion(is_gone);
+        });
+  };
+  schedule_update();
+}
+
+bool CaptureTable::is_flushed() const {
+  return !is_syncing_ && std::ranges::none_of(generations_, [](const Generation& generation) {
+    return generation.is_busy || needs_sync(generation) ||
+           (!generation.is_removed && generation.pending_poll_count > 0);
+  });
+}
+
+}  // namespace haul::agent
