@@ -42,7 +42,8 @@ Expected<std::vector<CaptureAppend>> read_appends(CaptureFileSystem& captures) {
 }  // namespace
 
 Expected<std::vector<std::shared_ptr<CaptureFile>>> CaptureJournal::load_captures(
-    SpoolFileSystem& spool, CaptureFileSystem& captures, const std::string& boot_id) {
+    SpoolFileSystem& spool, CaptureFileSystem& captures, const std::string& boot_id,
+    std::vector<std::string>& erased_paths) {
   std::vector<std::shared_ptr<CaptureFile>> files;
   const std::string directory(kCaptureDirectory);
   const auto entries = spool.list_directory(directory);
@@ -61,7 +62,7 @@ Expected<std::vector<std::shared_ptr<CaptureFile>>> CaptureJournal::load_capture
     if (!file) {
       spdlog::error("skipping the capture {:?}: {}", path, file.error().message);
     } else if (*file == nullptr) {
-      std::ignore = spool.remove_file(path);
+      if (!spool.remove_file(path)) erased_paths.push_back(path);
     } else if (make_capture_path((*file)->get_header().id) == path) {
       files.push_back(*file);
     }

@@ -22,9 +22,11 @@ struct CaptureSync {
 // thread-safe; the methods block.
 class CaptureJournal {
  public:
-  // Loads the captures, and removes the files that a crash has left without a header.
+  // Loads the captures, and removes the files that a crash has left without a header. Those
+  // that stay go into `erased_paths`.
   static Expected<std::vector<std::shared_ptr<CaptureFile>>> load_captures(
-      SpoolFileSystem& spool, CaptureFileSystem& captures, const std::string& boot_id);
+      SpoolFileSystem& spool, CaptureFileSystem& captures, const std::string& boot_id,
+      std::vector<std::string>& erased_paths);
 
   // Returns whether each of `syncs` is durable.
   std::vector<bool> sync_captures(SpoolFileSystem& spool, CaptureFileSystem& captures,

@@ -36,6 +36,7 @@ bool needs_sync(const Generation& generation) {
 struct CaptureTable::LoadResult {
   Expected<std::vector<std::shared_ptr<CaptureFile>>> captures;
   std::vector<std::pair<OpenLog, FileStat>> logs;
+  std::vector<std::string> erased_paths;
   VolumeIdentity volume;
   std::uint64_t device = 0;
 };
@@ -60,8 +61,8 @@ void CaptureTable::start_loading() {
         SpoolFileSystem& spool = *settings.spool;
         LoadResult result{.volume = spool.read_volume("").value_or(VolumeIdentity{}),
                           .device = spool.read_space().value_or(SpoolSpace{}).device};
-        result.captures =
-            CaptureJournal::load_captures(spool, *settings.captures, settings.boot_id);
+        result.captures = CaptureJournal::load_captures(spool, *settings.captures, settings.boot_id,
+                                                        result.erased_paths);
         std::vector<LogLocation> locations;
         for (const auto& capture :
              result.captures.value_or(decltype(result.captures)::value_type{})) {
@@ -83,6 +84,7 @@ void CaptureTable::finish_loading(LoadResult result) {
   volume_id_ = result.volume.id;
   if (volume_id_ != 0) context_.volumes.handle_reading("", result.volume);
   device_ = result.device;
+  erased_paths_ = std::move(result.erased_paths);
   schedule_update();
   if (!result.captures) {
     spdlog::error("cannot load the captures: {}", result.captures.error().message);

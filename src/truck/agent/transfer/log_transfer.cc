@@ -16,26 +16,38 @@ LogTransfer::LogTransfer(SpoolContext& context, TransferObserver& observer, Capt
   const CaptureHeader& header = generation.get_header();
   generation.change_handler = [this] { schedule_inspection({}); };
   update_rule();
-  InstanceTable& instances = context_.instances;
-  std::optional<std::uint64_t> number = generation.record_number;
-  if (!number) number = instances.find_record_at(make_capture_path(header.id));
-  // Only its hash ties a record of release 0.2, or of a log without a capture, to a generation.
-  if (!number && (generation.is_opening || generation.state.source || header.source_stat)) {
-    number = instances.find_record(
-        header.path, generation.is_opening ? header.stat : header.source_stat.value_or(FileStat{}));
-    // The record of an earlier generation of the same file would put this one before later ones.
-    if (number && (!instances.get_record(*number).is_followed ||
-                   (!header.has_unknown_order && instances.find_successor(*number))))
-      number.reset();
-  }
-  if (number) {
+  if (const auto number =
+          generation.record_number ? generation.record_number : find_stored_record()) {
     claim_record(*number);
     return;
   }
   create_record(header.name);
   if (header.has_unknown_order ||
       (generation.state.capture && generation.state.capture->was_superseded()))
-    instances.mark_superseded(get_record().number);
+    context_.instances.mark_superseded(get_record().number);
+}
+
+// Generations get their transfers in their order, and their records must have the same.
+std::optional<std::uint64_t> LogTransfer::find_stored_record() const {
+  InstanceTable& instances = context_.instances;
+  const CaptureHeader& header = generation_->get_header();
+  if (const auto number = instances.find_record_at(make_capture_path(header.id))) {
+    // The state may have missed the record of an earlier generation.
+    for (auto later = number;
+         !header.has_unknown_order && (later = instances.find_successor(*later));) {
+      if (!instances.is_claimed(*later) || instances.get_record(*later).is_superseded) continue;
+      instances.erase_record(*number);
+      return std::nullopt;
+    }
+    return number;
+  }
+  // Only its hash ties a record of release 0.2, or of a log without a capture, to a generation.
+  const std::optional<FileStat> stat = generation_->is_opening ? header.stat : header.source_stat;
+  const auto number = stat ? instances.find_record(header.path, *stat) : std::nullopt;
+  // It may be the record of an earlier generation of the same file.
+  const bool is_usable = number && instances.get_record(*number).is_followed &&
+                         (header.has_unknown_order || !instances.find_successor(*number));
+  return is_usable ? number : std::nullopt;
 }
 
 LogTransfer::~LogTransfer() {

@@ -36,6 +36,7 @@ class LogTransfer final : public Transfer {
   void retain_file(const Error& error) override;
   void forget_file() override;
 
+  [[nodiscard]] std::optional<std::uint64_t> find_stored_record() const;
   void create_record(const std::string& name);
   [[nodiscard]] std::string get_record_path() const;
   void update_rule();
