@@ -14,18 +14,18 @@ so a second content under one id is a fork.
 |---|---|
 | A longer interval | About 3 s would be needed, but an append must reach `get --follow` within 1.5 s |
 | Send before any sync, and sync only what is uncommitted after 3 s | The least wear. But after a power loss a replica may have bytes that the truck lacks, so the id can neither continue nor be sealed. Every power loss would leave a partial version, and send the log again |
-| The last bytes in the state's journal | Two blocks for each sync: 944 MB a day at 750 ms, before the log's own writes |
+| The last bytes in the state's journal | Two blocks for each sync: 786 MB a day at 900 ms, before the log's own writes |
 | **A preallocated journal of appends** | One block for each sync, however many logs grow, and no commit of the file system's journal |
 
 Only the last was built; the figures of the others are calculated.
 
 ## Design
 
-Every 750 ms the agent writes the new bytes of all captures as one frame into `.haul-captures/journal`, syncs that file, and only then offers the bytes
+Every 900 ms the agent writes the new bytes of all captures as one frame into `.haul-captures/journal`, syncs that file, and only then offers the bytes
 to their uploads. The first append after a pause is synced at once. When its 512 KiB are used, the captures are synced and the journal starts again.
 A start replays it. More than 24 KiB of one log, and every change other than an append, sync the capture directly.
 
 The record is written once, with `relies_on_capture`: the capture then stands for the hash state, so `models/growing.m` applies unchanged. An update in
 place durably moves the generation's change time before the first byte changes, and that ends the id.
 
-So every byte is durable after 750 ms and one sync, not only the uncommitted ones after 3 s. A log without a capture still syncs itself and the state.
+So every byte is durable after 900 ms and one sync, not only the uncommitted ones after 3 s. A log without a capture still syncs itself and the state.

@@ -211,7 +211,8 @@ void Pipeline::add_file(const std::string& path, const FileStat& stat, bool is_o
   const SpoolPolicy& policy = context_.config.spool;
   InstanceTable& instances = context_.instances;
   std::optional<std::uint64_t> number = instances.find_record(path, stat);
-  if (!number && (number = instances.find_record_of_backup(path))) {
+  if (const auto log_number = number ? std::nullopt : instances.find_record_of_backup(path)) {
+    number = log_number;
     FileRecord& record = context_.store.edit_record(*number);
     record.stat.inode = stat.inode;
     record.stat.birth_time_ns = stat.birth_time_ns;

@@ -133,18 +133,20 @@ void CaptureTable::match_candidates() {
       job.open_generations.push_back(generation.state);
     }
   }
-  jobs_.submit_job(std::move(job), [this, waiting_generations](std::vector<SourceMatch> matches) {
-    is_matching_ = false;
-    schedule_update();
-    for (Generation* generation : waiting_generations)
-      apply_state(*generation, generation->reader->get_state());
-    // Candidates are only appended while the job runs.
-    auto candidate = candidates_.begin();
-    for (SourceMatch& match : matches) handle_match(std::move(match), candidate++);
-  });
+  jobs_.submit_job(std::move(job),
+                   [this, waiting_generations](const std::vector<SourceMatch>& matches) {
+                     is_matching_ = false;
+                     schedule_update();
+                     for (Generation* generation : waiting_generations)
+                       apply_state(*generation, generation->reader->get_state());
+                     // Candidates are only appended while the job runs.
+                     auto candidate = candidates_.begin();
+                     for (const SourceMatch& match : matches) handle_match(match, candidate++);
+                   });
 }
 
-void CaptureTable::handle_match(SourceMatch match, std::list<SourceCandidate>::iterator position) {
+void CaptureTable::handle_match(const SourceMatch& match,
+                                std::list<SourceCandidate>::iterator position) {
   const TimePoint now = context_.now;
   const bool has_moved = position->path != match.candidate.path;
   if (!is_unmodified(position->stat, match.candidate.stat)) position->modification_time = now;

@@ -9,7 +9,7 @@ namespace haul::agent {
 namespace {
 
 // Each sync of appends writes one block, and delays their upload; see journal/flash-wear.md.
-constexpr Duration kSyncInterval = 750ms;
+constexpr Duration kSyncInterval = 900ms;
 constexpr Duration kCleanupRetryInterval = 10s;
 
 // Whether `header` differs from `old_header` only by further bytes.

@@ -84,7 +84,7 @@ class CaptureTable final : public Task {
   void release_source(Generation& generation);
   [[nodiscard]] bool may_end_generation(const Generation& generation);
   void match_candidates();
-  void handle_match(SourceMatch match, std::list<SourceCandidate>::iterator candidate);
+  void handle_match(const SourceMatch& match, std::list<SourceCandidate>::iterator position);
   void sync_captures();
   void remove_directory();
 

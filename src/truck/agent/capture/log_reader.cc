@@ -418,7 +418,7 @@ Expected<> LogReader::attach_source(const Comparison& comparison, const std::str
     state_.is_behind = true;
   }
   const bool is_short = comparison.kind == Comparison::Kind::kPrefix;
-  if (const Expected<> result = is_short ? Expected<>() : read_samples(); !result) {
+  if (Expected<> result = is_short ? Expected<>() : read_samples(); !result) {
     source_ = {};
     return result;
   }
