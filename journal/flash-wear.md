@@ -29,3 +29,18 @@ The record is written once, with `relies_on_capture`: the capture then stands fo
 place durably moves the generation's change time before the first byte changes, and that ends the id.
 
 So every byte is durable after 900 ms and one sync, not only the uncommitted ones after 3 s. A log without a capture still syncs itself and the state.
+
+## Measurements
+
+One log of 50 MB a day on ext4, with the link up: the device's written sectors over 100 to 240 s, scaled to a day. The delay is that of the benchmark
+`freshness`, from an append until `get --follow` returns it at 55 ms, in three runs on a loaded machine.
+
+| | MB a day | Delay at p99 |
+|---|---|---|
+| No agent | 270 | |
+| 0.2.1, from the study and the manual | 4,470 | 1.09 s |
+| Every 750 ms, with a journal of 1 MiB that the first append creates | 1,242 | |
+| Every 750 ms, with 512 KiB that the first capture creates | 852, 894 | 0.96 to 0.97 s |
+| **Every 900 ms** | 766, 768, 772 | 1.11 to 1.12 s |
+
+The first figure of the agent counted the journal's preallocation in a run of 240 s. Other file systems were not measured.

@@ -46,13 +46,15 @@ In the study it reported 3,000 of 3,000 truncations with immediate regrowth and 
 
 ## What failed on the way
 
-The simulation and the tests found these before the first commit:
+The simulation and the tests found these:
 
 - A gap record had the inode of its log in its record, so a later generation took the name `engine.log.gap`.
 - After a restored state, a new generation took the record of an earlier one of the same inode, and ranked below its predecessors (3 of 200 seeds).
-- Superseded generations without a source shared the name `engine.log.deleted`, in any order. Each now has its id in the name.
+- While the state was unwritable, a later generation got a stored record and earlier ones none, which reversed their order (1 of 600 seeds).
+- Superseded generations shared the name `engine.log.deleted`, in any order. Each now has its id in the name.
 - A capture that could not be unlinked was uploaded again after a restart, as the latest version. It is now emptied first.
 - A capture that was updated in place, and whose log a power loss had cut, never completed.
+- The quick comparison that precedes a full one included the trailing zeros of a preallocated copy, so the rotation check found duplicates in one run of two.
 - Without space, the copy of a busy log is nearly always shorter than what the agent has read, so it matched nothing, and lost the protection of its
   log's rule. This one case still compares only the first 4 KiB. A wrong guess gives the file another name, and loses no byte.
 

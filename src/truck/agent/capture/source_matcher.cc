@@ -10,7 +10,8 @@ namespace {
 
 constexpr std::uint64_t kComparedSize = 4 * kKibibyte;
 
-// Compares the end of the common range. A program that copies a file may set its size first.
+// Compares the end of the common range, without trailing zeros: a program that copies a file may
+// set its size first, and a preallocated log is written after its copy.
 bool resembles_generation(const GenerationState& state, const SourceCandidate& candidate) {
   const CaptureHeader& header = state.header;
   const std::uint64_t end_offset =
@@ -23,7 +24,7 @@ bool resembles_generation(const GenerationState& state, const SourceCandidate& c
   const bool is_read = end_offset - header.start_offset <= header.captured_size
                            ? !!state.capture->read_bytes(offset - header.start_offset, expected)
                            : state.source && state.source->read(offset, expected) == bytes.size();
-  return !is_read || bytes == expected;
+  return !is_read || is_zero(Bytes(std::ranges::mismatch(bytes, expected).in1, bytes.end()));
 }
 
 void open_candidate(const CaptureSettings& settings, SourceMatch& match) {

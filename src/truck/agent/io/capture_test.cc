@@ -75,6 +75,18 @@ TEST_F(CaptureTest, AppendsSyncNeitherTheLogNorTheState) {
   EXPECT_THAT(file_system->faults->synced_paths, IsEmpty());
 }
 
+TEST_F(CaptureTest, CopyOfAPreallocatedLogThatLacksTheLastLineIsNotUploaded) {
+  start_agent();
+  append_line("copied" + std::string(100'000, '\0'));
+  copy_file(path_, get_path(1));
+  spool_.overwrite_start("engine.log", "copied, and later");
+  run_agent(20ms);
+  resize_file(path_, 0);
+  run_until_removed("engine.log.1");
+  EXPECT_THAT(list_complete_versions("engine.log"), ElementsAre("copied, and later"));
+  EXPECT_EQ(count_uploads(), 1U);
+}
+
 TEST_F(CaptureTest, CommittedBytesAreNoBacklog) {
   start_agent();
   append_line("committed");
