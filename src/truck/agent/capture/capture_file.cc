@@ -103,7 +103,11 @@ Expected<> CaptureFile::recover_bytes(const std::vector<CaptureAppend>& appends,
     if (append.id != header.id || append.offset > size ||
         append.offset + append.bytes.size() <= size)
       continue;
-    HAUL_TRY(write_bytes(size, Bytes(append.bytes).subspan(size - append.offset)));
+    // On a full disk, the capture goes on without bytes that may have been sent, so its id ends.
+    if (!write_bytes(size, Bytes(append.bytes).subspan(size - append.offset))) {
+      ++header.stat.change_time_ns;
+      break;
+    }
     size = append.offset + append.bytes.size();
     if (size >= header.captured_size)
       header.stat.modification_time_ns = append.modification_time_ns;
