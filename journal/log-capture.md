@@ -54,6 +54,7 @@ The simulation and the tests found these:
 - Superseded generations shared the name `engine.log.deleted`, in any order. Each now has its id in the name.
 - A capture that could not be unlinked was uploaded again after a restart, as the latest version. It is now emptied first.
 - A capture that was updated in place, and whose log a power loss had cut, never completed.
+- On FAT, a log that a power loss had cut was rewritten without a new date, and deleted unsaved. Such a file is now compared again before it counts as finished.
 - The quick comparison that precedes a full one included the trailing zeros of a preallocated copy, so the rotation check found duplicates in one run of two.
 - Without space, the copy of a busy log is nearly always shorter than what the agent has read, so it matched nothing, and lost the protection of its
   log's rule. This one case still compares only the first 4 KiB. A wrong guess gives the file another name, and loses no byte.

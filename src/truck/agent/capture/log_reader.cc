@@ -148,8 +148,14 @@ Expected<> LogReader::update_content(const CaptureSettings& settings, const Read
   if (!source_.watch->is_intact()) return make_truncation_error();
   if (header_.is_source_short) {
     if (is_modified) return make_truncation_error();
-    state_.is_verified = is_finished;
-    if (is_finished) mark_complete();
+    // On FAT, a write may have left the stat unchanged.
+    if (is_finished && !was_verified) {
+      const Expected<Comparison> comparison = compare_file(settings, source_.file);
+      HAUL_TRY(comparison);
+      if (comparison->kind != Comparison::Kind::kPrefix) return make_truncation_error();
+    }
+    state_.is_verified = is_finished && state_.version == *version;
+    if (state_.is_verified) mark_complete();
     return {};
   }
   // A write that has left the log empty was followed by a truncation.
