@@ -36,8 +36,8 @@ the versions that only their date selects, and `--trust-dates` is the operator's
 - **The marker of a prefix is its tombstone and known size**, not its last append. Replicas invent a last append for records of old
   releases, each from its own copy, and a size can become known without one. Markers are only compared for equality, so they need no order.
 - **A removal keeps the anchor.** Otherwise a repeated erasure would no longer select a version whose object it had failed to delete.
-- **A received age is adopted if it is higher by the own age, at least 1 s and at most an hour.** That is one rule for new and equal markers.
-  With a flat hour, replacing every disk within an hour of a save would lose its age.
+- **A received age is adopted if it is higher by the own age, at least 1 s and at most a minute.** That is one rule for new and equal markers.
+  With the study's flat hour, replacing every disk within an hour of a save would lose its age, and each rolling restart up to an hour.
 - **The table of known states holds anchors.** A new disk can learn a state from a query's write-back, at age 0. The same state from
   catch-up was then skipped as known, together with its age. The table grows from 9 to at most 17 MiB.
 - **A removal that finds a version too young asks the third replica.** `erase` lists from all three, and a removal reads the first two, so
@@ -46,9 +46,49 @@ the versions that only their date selects, and `--trust-dates` is the operator's
   file from after T. The command therefore sends its own now − T, and the server adds the time since the request arrived. `models/age.m` fails without either term.
 - **`GET /v1/clock` is gone.** A list with hidden versions carries the time.
 
+## Two defects that an independent test found
+
+**`--before` kept a postdated file for ever, and said nothing.** Its L grows as fast as the age, so an age of 2L holds only until the time
+since T equals the time from the save to T. A file saved two days before T was erased on day 3, but not on day 5 or 200. Our test
+used day 3, and the model's liveness invariant exempted `--before`.
+
+| Margin over L for a recent date | Result |
+|---|---|
+| L | The defect. It stays for `--older-than`, where L is constant and the delay is bounded |
+| A constant | Protects against ever less of a rate error as L grows, and keeps the files just before T from the start |
+| None | A correct date would no longer protect against any oscillator error above 0.1% |
+| **1% of L, and the truncated second of the cluster's time** | Chosen: twenty times the 500 ppm that NTP corrects |
+
+Every proportional margin, also the counter's own 0.1%, overtakes a fixed distance to T at some time. `erase` therefore counts a kept version
+if its age alone selects it, or exceeds what its date allows by five minutes (`postdated_count`). A later T erases it.
+
+**Outages of one replica at a time lost age**: 4 of 6 days remained after outages in turn, and 0 of 6 after restores in turn. Catch-up sends only
+the records after its cursor, so a returning replica never regained age. The model had allowed a single outage.
+
+| Option | Result |
+|---|---|
+| Advance the own uptime by a peer's | Constant cost, but it also ages each record that was saved or adopted since the start: early erasure |
+| A table of proven gaps, with the adopted age stored apart from the anchor | Constant cost, not built. It needs two readings of one peer's counter, which restores in turn destroy, so it needs the pass as well |
+| Reset the cursors at each start | Readiness would wait for every record |
+| **A background pass over the peers' records that merges only ages** (`AgeMerger`) | Chosen: it adds no new kind of proof |
+
+The pass follows each start on a disk with versions, and each pause of a minute.
+It reads one page of at most 1,000 records each 250 ms, and rewrites a record only after
+an outage of over a minute. Its cost does grow with the records: by that rate, a million take over 8 minutes from two peers. Its effect on
+the latency of commits is not measured.
+
+## Two limits that are choices
+
+- **Downtime within one boot adds no age.** The boot id and the raw clock would prove it on a plain host. But time namespaces and clones of a virtual
+  machine share a boot id between different raw clocks, and a stopped server cannot apply the 10 s limit that excludes a jump. The gain is the seconds
+  of a restart, and the risk is an early erasure.
+- **The highest age of three counts, so one fast oscillator suffices.** Ages of (49 h, 0, 0) also result from two restored disks, or from two stopped
+  replicas. A median would have to govern adoption too, so a new or returning replica would take the lower of its peers' ages, and every
+  outage that overlaps another would be lost for good. The date protects up to double speed instead.
+
 ## Checks
 
-`models/age.m` holds in five configurations of up to 1.6 million states, and catches eight broken variants. Two more mark the limits in
+`models/age.m` holds in six configurations, and catches ten broken variants. Three more mark the limits in
 `docs/guarantees.md`. A wrong guess: the variant with an unlimited date veto first passed, because the model's steps were too small to postdate a file past twice the limit.
 
 In `haul stress cluster`, 40% of the seeds step and slew clocks and reboot with them, and two thirds erase by age. `AgeChecker` takes the true time

@@ -1,6 +1,6 @@
 -- Erasure by age deletes no save that is younger than its limit, or later than `--before`, and
--- selects every version that all replicas have kept for twice the limit. The version is saved at
--- time 0 and may be saved again. `fence.m` has the fence's own faults.
+-- selects every version that two replicas at a time have kept for the limit and its margin. The
+-- version is saved at time 0 and may be saved again. `fence.m` has the fence's own faults.
 const
   MAX_TIME: 5;
   MIN_AGE: 2;
@@ -8,10 +8,14 @@ const
   CLOCK_STEPS: true;            -- the wall clock, which dates saves, is set to any offset
   FAST_OSCILLATOR: false;       -- replica 0 counts at double speed
   SLOW_OPERATOR: false;         -- the operator's clock has barely passed `cutoff`
+  POSTDATED: false;             -- the first save's date is later than any clock
+  MAX_DOWNTIME: 1;              -- summed over the replicas
 
   REQUIRE_AGE: true;
   REQUIRE_DATE: true;           -- below twice the limit
   LIMIT_DATE_VETO: true;        -- twice the limit suffices
+  LIMIT_BEFORE_MARGIN: true;    -- for `--before`, one unit above the limit suffices
+  MERGE_AGES_AT_START: true;    -- also of records that have not changed
   COMPARE_MARKERS: true;        -- an age applies only to the save for which it was measured
   ADOPT_AGE: true;              -- a new disk takes the ages of its peers
   CHECK_AFTER_FENCE: true;
@@ -31,7 +35,8 @@ var
   replicas: array [Replica] of Measurement;
   has_fence: boolean;           -- on every replica
   message: Measurement;         -- stays deliverable
-  has_lost_uptime: boolean;
+  downtime: 0..MAX_DOWNTIME;
+  absent_replica: 0..3;         -- 3 if none
   is_saved_again: boolean;      -- on some replica
   second_save_time: Time;
   second_save_date: -3..MAX_TIME + 3;
@@ -65,10 +70,12 @@ end;
 function is_selected(version: Measurement): boolean;
 var has_old_date: boolean;
 begin
-  has_old_date := (version.marker = 1 ? second_save_date : 0) <= (USE_BEFORE ? cutoff : now + offset - MIN_AGE);
+  has_old_date := (version.marker = 1 ? second_save_date : (POSTDATED ? MAX_TIME + 3 : 0)) <=
+                  (USE_BEFORE ? cutoff : now + offset - MIN_AGE);
   if get_limit() = 0 then return false; end;
   return (!REQUIRE_AGE | version.age >= get_limit()) &
-         (!REQUIRE_DATE | has_old_date | (LIMIT_DATE_VETO & version.age >= 2 * get_limit()));
+         (!REQUIRE_DATE | has_old_date |
+          (LIMIT_DATE_VETO & version.age >= get_limit() + (USE_BEFORE & LIMIT_BEFORE_MARGIN ? 1 : get_limit())));
 end;
 
 function is_selected_without(r: Replica): boolean;
@@ -79,19 +86,30 @@ function is_second_save_committed(): boolean;
 begin return replicas[0].marker + replicas[1].marker + replicas[2].marker >= 2; end;
 
 startstate begin
-  now := 0; offset := 0; clear replicas; has_fence := false; clear message; has_lost_uptime := false;
+  now := 0; offset := 0; clear replicas; has_fence := false; clear message; downtime := 0; absent_replica := 3;
   is_saved_again := false; second_save_time := 0; second_save_date := 0;
   removal := NOT_STARTED; cutoff := 0; request_time := 0;
 end;
 
 -- 3 means that no replica is down, paused or restored to an earlier uptime.
-ruleset down: 0..3 do rule "time passes" now < MAX_TIME & removal != ENDED & (down = 3 | !has_lost_uptime) ==> begin
+ruleset down: 0..3 do rule "time passes" now < MAX_TIME & removal != ENDED &
+    (down = 3 | downtime < MAX_DOWNTIME) & (absent_replica = 3 | absent_replica = down) ==> begin
   now := now + 1;
   for r: Replica do
     if r != down then replicas[r].age := replicas[r].age + (FAST_OSCILLATOR & r = 0 ? 2 : 1); end;
   end;
-  if down != 3 then has_lost_uptime := true; end;
+  if down != 3 then downtime := downtime + 1; absent_replica := down; end;
 end; end;
+
+rule "the absent replica starts" absent_replica != 3 & removal != ENDED ==>
+var other: Measurement;
+begin
+  other := read_without(absent_replica);
+  if MERGE_AGES_AT_START & other.marker = replicas[absent_replica].marker then
+    merge_measurement(replicas[absent_replica], other);
+  end;
+  absent_replica := 3;
+end;
 
 ruleset setting: 0..2 do rule "step the clock" CLOCK_STEPS & removal != ENDED ==> begin offset := 3 * setting - 3; end; end;
 
@@ -133,5 +151,7 @@ end; end;
 rule "fence the attempt" removal = FENCING ==> begin removal := FENCED; has_fence := true; end;
 
 invariant "old_version_is_selected"
-  USE_BEFORE | has_lost_uptime | is_saved_again | now < 2 * MIN_AGE |
+  is_saved_again |
+  (USE_BEFORE ? removal = NOT_STARTED | cutoff = 0 | now = cutoff | offset > 0 | !ADD_ELAPSED_TIME
+              : now < 2 * MIN_AGE) |
   forall r: Replica do is_selected_without(r) end;

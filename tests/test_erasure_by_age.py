@@ -11,13 +11,15 @@ import pytest
 
 from harness import wait_until
 from harness.admin_api import call_api
+from harness.agents import Agent
 from harness.erasure import list_names, run_erase
 from harness.export_checks import export_files, make_config, write_files
 from harness.export_targets import DirectoryTarget
 from harness.fault_cluster import FAKETIME_LIBRARY
-from harness.ingest_tier import IngestTier
+from harness.ingest_tier import IngestTier, read_status
 from harness.namespaces import run_checked
 from harness.releases import get_previous_binary
+from harness.uploads import Route
 
 pytestmark = pytest.mark.skipif(not FAKETIME_LIBRARY, reason="libfaketime is not installed")
 
@@ -216,13 +218,77 @@ def test_before_keeps_a_later_file_that_slow_clocks_have_backdated(save_clip, se
     assert (summary["version_count"], summary["backdated_count"]) == (0, 1)
 
 
-def test_before_erases_a_file_that_a_fast_clock_has_postdated(testbed, monkeypatch):
-    hosts = Hosts(IngestTier(testbed, "", 3), monkeypatch)
+@pytest.mark.parametrize("server_count, elapsed_days", [(3, 3), (3, 5), (1, 200)])
+def test_before_erases_or_counts_a_file_that_a_fast_clock_has_postdated(
+        testbed, monkeypatch, server_count, elapsed_days):
+    hosts = Hosts(IngestTier(testbed, "", server_count), monkeypatch)
+    server = hosts.tier.servers[0]
     hosts.step_clocks(100 * DAY)
+    start_time = int(time.time())
     hosts.tier.send_files(write_files(testbed, {"clip": 10}))
-    hosts.reboot_servers(3 * DAY, uptime_s=3 * DAY)
-    run_erase(hosts.tier.servers[0], "--before", int(time.time()) + 2 * DAY, "--yes")
-    assert list_names(hosts.tier.servers[0]) == []
+    hosts.reboot_servers(elapsed_days * DAY, uptime_s=elapsed_days * DAY)
+    # The first cutoff precedes the save, and the second follows it by less than the margin.
+    for cutoff_time in (start_time - HOUR, start_time + elapsed_days * DAY // 110):
+        summary = run_erase(server, "--before", cutoff_time, "--yes")[1]
+        assert (summary["version_count"], summary["postdated_count"]) == (0, 1)
+    assert "1 versions are older than their date" in server.run_admin(
+        "erase", "--before", cutoff_time, "--yes").stdout
+    run_erase(server, "--before", start_time + 2 * DAY + HOUR, "--yes")
+    assert list_names(server) == []
+
+
+def test_before_erases_a_file_that_one_of_two_running_servers_has_postdated(testbed, monkeypatch):
+    tier = IngestTier(testbed, "", 3)
+    hosts = Hosts(tier, monkeypatch)
+    server, fast_server, _ = tier.servers
+    addresses = ",".join(tier.addresses[:2])
+    agent = Agent(Route(testbed, server, ["--network", "udp", "--server", addresses]))
+    agent.add_file("first", 10)  # The agent reserves its epoch before the outage.
+    agent.start()
+    agent.wait_until_empty()
+    hosts.stop_servers()
+    hosts.set_clocks(25 * HOUR, [fast_server])
+    hosts.start_servers([server, fast_server], awaits_quorum=False)
+    agent.add_file("clip", 10)
+    agent.wait_until_empty()
+    agent.process.stop()
+    hosts.stop_servers([server, fast_server])
+    hosts.set_clocks(2 * DAY)
+    hosts.add_uptime(2 * DAY, [server, fast_server])
+    hosts.start_servers()
+    wait_until(lambda: all(read_status(peer)["ready"] for peer in tier.servers), "the catch-up")
+    summary = run_erase(server, "--before", int(time.time()) - HOUR, "--yes")[1]
+    assert (summary["version_count"], summary["postdated_count"]) == (0, 1)
+    run_erase(server, "--before", int(time.time()) + HOUR, "--yes")
+    assert list_names(server) == []
+
+
+def read_age_s(server):
+    [entry] = call_api(server, "/v1/uploads", {"hidden": "true"})["uploads"]
+    return entry.get("proven_age_ms", 0) / 1000
+
+
+def test_the_age_advances_at_the_rate_of_the_raw_clock(testbed):
+    tier = IngestTier(testbed, "")
+    tier.send_files(write_files(testbed, {"clip": 10}))
+    samples = []  # The raw clock before a request, the age, and the raw clock after it.
+
+    def read_raw_clock():
+        return time.clock_gettime(time.CLOCK_MONOTONIC_RAW)
+
+    def has_precise_interval():
+        samples.append((read_raw_clock(), read_age_s(tier.servers[0]), read_raw_clock()))
+        end_request, end_age_s, end_reply = samples[-1]
+        is_precise = False
+        for start_request, start_age_s, start_reply in samples[:-1]:
+            min_elapsed_s, max_elapsed_s = end_request - start_reply, end_reply - start_request
+            # An age is truncated to milliseconds.
+            assert end_age_s - start_age_s <= 0.999 * max_elapsed_s + 0.001
+            assert end_age_s - start_age_s >= 0.999 * min_elapsed_s - 0.001
+            is_precise |= min_elapsed_s > 5 and max_elapsed_s < 1.005 * min_elapsed_s
+        return is_precise
+
+    wait_until(has_precise_interval, "an interval that is known within 0.5%", 120)
 
 
 def test_a_rebuild_restarts_the_age(testbed, monkeypatch):

@@ -24,6 +24,16 @@ constexpr int kMaxConsecutiveFailureCount = 16;
 
 constexpr absl::Duration kMaxClockLag = absl::Minutes(5);
 
+// For a dated version that `limit` keeps: true if its age alone would select it, or proves that its
+// date is late.
+bool is_postdated(const catalog::SaveTime& save, const catalog::AgeLimit& limit,
+                  std::int64_t now_unix_seconds) {
+  return limit.check_version({save.proven_age}, now_unix_seconds) ==
+             catalog::AgeVerdict::kSelected ||
+         absl::FromChrono(save.proven_age) >
+             absl::Seconds(now_unix_seconds - save.unix_seconds) + kMaxClockLag;
+}
+
 struct FailureRun {
   std::atomic<int> count = 0;
   std::atomic<bool> is_stopped = false;
@@ -128,8 +138,13 @@ class Erasure {
         const catalog::AgeVerdict verdict = limit->check_version(save, page.unix_seconds);
         if (verdict != catalog::AgeVerdict::kSelected) {
           if (entry.is_removed) continue;
-          if (save.unix_seconds == 0) ++undated_count_;
-          if (verdict == catalog::AgeVerdict::kKeptDespiteDate) ++backdated_count_;
+          if (save.unix_seconds == 0) {
+            ++undated_count_;
+          } else if (verdict == catalog::AgeVerdict::kKeptDespiteDate) {
+            ++backdated_count_;
+          } else if (is_postdated(save, *limit, page.unix_seconds)) {
+            ++postdated_count_;
+          }
           continue;
         }
         // Its removal would wait for the missing server, and stop the erasure of the others.
@@ -244,6 +259,7 @@ class Erasure {
                             {"locked_count", locked_count_},
                             {"unknown_lock_count", unknown_lock_count_},
                             {"undated_count", undated_count_},
+                            {"postdated_count", postdated_count_},
                             {"backdated_count", backdated_count_}}) +
              '\n';
     }
@@ -257,6 +273,7 @@ class Erasure {
           {unknown_lock_count_,
            "versions may be locked: the archive denies reading locks, or does not answer"},
           {undated_count_, "versions have no date, and too little proven age"},
+          {postdated_count_, "versions are older than their date, but not proven old enough"},
           {backdated_count_, "versions are old only by their date; --trust-dates selects them"}}) {
       if (count > 0) text += fmt::format("; {} {}", count, description);
     }
@@ -283,6 +300,7 @@ class Erasure {
   std::uint64_t unknown_lock_count_ = 0;
   std::uint64_t undated_count_ = 0;
   std::uint64_t backdated_count_ = 0;
+  std::uint64_t postdated_count_ = 0;
   std::set<std::string> missing_servers_;
   std::optional<Error> failure_;  // A temporary one if there is any.
 };

@@ -11,15 +11,18 @@ constexpr std::int64_t kNowSeconds = 1'800'000'000;
 constexpr std::int64_t kOldDate = kNowSeconds - 101;
 constexpr std::int64_t kRecentDate = kNowSeconds - 100;  // Truncated, so it may be under 100 s old.
 
-TEST(AgeLimitTest, NeedsTheAgeAndBelowTwiceTheLimitTheDate) {
-  for (const AgeLimit& limit :
-       {AgeLimit{.min_age = 100s},
-        AgeLimit{.min_age = 1s, .before_unix_seconds = kNowSeconds - 100}}) {
+TEST(AgeLimitTest, NeedsTheAgeAndWithinTheMarginTheDate) {
+  for (const auto& [limit, sufficient_age] :
+       {std::pair(AgeLimit{.min_age = 100s}, 200s),
+        {AgeLimit{.min_age = 1s, .before_unix_seconds = kNowSeconds - 100}, 102s},
+        {AgeLimit{.min_age = 100s, .before_unix_seconds = kNowSeconds - 100}, 102s}}) {
     EXPECT_EQ(limit.check_version({100s, kOldDate}, kNowSeconds), AgeVerdict::kSelected);
     EXPECT_EQ(limit.check_version({100s - 1ms, kOldDate}, kNowSeconds),
               AgeVerdict::kKeptDespiteDate);
-    EXPECT_EQ(limit.check_version({200s - 1ms, kRecentDate}, kNowSeconds), AgeVerdict::kKept);
-    EXPECT_EQ(limit.check_version({200s, 2 * kNowSeconds}, kNowSeconds), AgeVerdict::kSelected);
+    EXPECT_EQ(limit.check_version({sufficient_age - 1ms, kRecentDate}, kNowSeconds),
+              AgeVerdict::kKept);
+    EXPECT_EQ(limit.check_version({sufficient_age, 2 * kNowSeconds}, kNowSeconds),
+              AgeVerdict::kSelected);
   }
 }
 

@@ -164,8 +164,9 @@ void Node::Components::update_clocks() {
 }
 
 void Node::Components::process_inputs(TimePoint now) {
-  const bool was_paused = now - std::exchange(context.now, now) > kPauseThreshold;
-  if (was_paused) catch_up.note_missed_writes();
+  const Duration idle_duration = now - std::exchange(context.now, now);
+  if (idle_duration > kPauseThreshold) catch_up.note_missed_writes();
+  age_merger.note_pause(idle_duration);
   resends_.handle_timeout(now);
   for (auto& [sender, frame] : std::exchange(received_frames, {})) handle_frame(sender, frame);
   update_clocks();
@@ -285,6 +286,7 @@ void Node::Components::run_periodic_work() {
   archive_replica.advance_register();
   archive_replica.retry_write();
   catch_up.start_due_merges();
+  age_merger.request_due_page();
   audit.advance_scan();
   copies.start_size_checks();
   replica.report_repair_progress();

@@ -7,6 +7,7 @@
 #include "server/cluster/node.h"
 #include "server/cluster/quorum/entry_service.h"
 #include "server/cluster/quorum/quorum_catalog.h"
+#include "server/cluster/recovery/age_merger.h"
 #include "server/cluster/recovery/catch_up.h"
 #include "server/cluster/recovery/change_feed.h"
 #include "server/cluster/recovery/cluster_identity.h"
@@ -49,6 +50,7 @@ struct Node::Components {
   ChangeFeed change_feed{context, catch_up_state, metadata, manifest_cursors};
   ChangeMerger merger{context, copies};
   CatchUp catch_up{context, catch_up_state, metadata, manifest_cursors, merger};
+  AgeMerger age_merger{context, catch_up_state};
   EntryService entry{context};
   QuorumCatalog catalog{context};
   Router router{context.self};

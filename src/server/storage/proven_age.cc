@@ -18,7 +18,7 @@ bool is_new_save(const UploadState& old_state, const UploadState& new_state) {
 }
 
 bool should_adopt_age(Duration own_age, Duration received_age) {
-  return std::min(received_age, kMaxProvenAge) > own_age + std::clamp<Duration>(own_age, 1s, 1h);
+  return std::min(received_age, kMaxProvenAge) > own_age + std::clamp<Duration>(own_age, 1s, 1min);
 }
 
 }  // namespace haul::storage

@@ -55,12 +55,14 @@ TEST_F(ProvenAgeTest, AdoptsOnlyAClearlyHigherAgeOfTheSameSave) {
   ASSERT_TRUE(harness_.upload_file(file_).is_completed);
   merge_age(prefix_marker, 24h);
   EXPECT_LT(measure_age_seconds(), 1);
-  for (const Duration age : {Duration(24h), Duration(24h + 59min), Duration(1h), Duration::min()}) {
+  for (const Duration age : {Duration(24h), Duration(24h + 59s), Duration(1h), Duration::min()}) {
     merge_age(get_marker(), age);
     EXPECT_NEAR(measure_age_seconds(), to_seconds(24h), 1);
   }
   harness_.restart_after_power_loss();
   EXPECT_NEAR(measure_age_seconds(), to_seconds(24h), 1);
+  merge_age(get_marker(), 24h + 62s);
+  EXPECT_NEAR(measure_age_seconds(), to_seconds(24h + 62s), 1);
   merge_age(get_marker(), Duration::max());
   EXPECT_NEAR(measure_age_seconds(), to_seconds(kMaxProvenAge), 1);
 }

@@ -59,6 +59,20 @@ TEST_F(AgeScheduleTest, AgeSurvivesTheReplacementOfEveryDisk) {
   EXPECT_EQ(erase_file(99s), Outcome::kSucceeded);
 }
 
+TEST_F(AgeScheduleTest, AgeSurvivesDowntimeOfOneReplicaAtATime) {
+  ASSERT_TRUE(upload_file(file_));
+  cluster_.run_for(30s);
+  for (const std::size_t index : {first_, second_, third_}) {
+    cluster_.crash_server(index, CrashKind::kKill);
+    cluster_.run_for(100s);
+    ASSERT_TRUE(cluster_.start_server(index));
+    ASSERT_TRUE(wait_until_healthy());
+    cluster_.run_for(30s);
+  }
+  EXPECT_EQ(erase_file(500s), Outcome::kNotFound);
+  EXPECT_EQ(erase_file(415s), Outcome::kSucceeded);
+}
+
 TEST_F(AgeScheduleTest, TheReplicaWithTheLongestUptimeCountsAlthoughItAnswersLast) {
   ASSERT_TRUE(upload_file(file_));
   cluster_.run_for(10s);
