@@ -89,4 +89,4 @@ The streams are the log, and catalog segments with their roots will be its check
   cursor, and drops the cursors of the streams in it. A disk with an older summary reads its roots. This bounds the cursors, now limited to 100,000.
 - A record's `ManifestReference` may then name a deleted manifest, so the scrub must accept a root that includes the record.
 
-None of this section is model-checked.
+`models/root.m` checks the order of horizons, deletions and reads ([holds-and-segments.md](holds-and-segments.md)). The rest of this section is not model-checked.
