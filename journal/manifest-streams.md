@@ -90,3 +90,9 @@ The streams are the log, and catalog segments with their roots will be its check
 - A record's `ManifestReference` may then name a deleted manifest, so the scrub must accept a root that includes the record.
 
 `models/root.m` checks the order of horizons, deletions and reads ([holds-and-segments.md](holds-and-segments.md)). The rest of this section is not model-checked.
+
+## Batches on a full disk
+
+The first batching stopped eviction on a full disk. A refused `send` that is repeated several times a second completes its saved files again, each
+completion needs a new manifest before the eviction, and the manifest was always a second late. `test_eviction_lets_a_small_disk_pass_on_more_than_it_holds`
+went from 2 s to its timeout. While the store refuses uploads for space, entries now take the 100 ms interval of removals.

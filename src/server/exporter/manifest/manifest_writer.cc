@@ -11,7 +11,7 @@ namespace {
 // A token bucket limits the manifests that are not full, so an idle server writes at once.
 constexpr Duration kManifestInterval = 1s;
 constexpr int kBurstManifestCount = 5;
-constexpr Duration kRemovalInterval = 100ms;
+constexpr Duration kUrgentInterval = 100ms;
 constexpr std::size_t kFullEntryCount = 64;
 // A stream with a failed commit announces nothing further. It is replaced once it has this age, so
 // that an outage of some replicas starts few streams.
@@ -23,12 +23,15 @@ void ManifestWriter::write_entry(catalog::Version version, EntryCallback callbac
   const bool is_referenced = callback != nullptr;
   const bool is_multipart =
       is_referenced && version.state.get_known_size() > context_.config.part_bytes;
-  append_entry({std::move(version), std::move(callback), is_referenced}).multipart_count +=
-      is_multipart ? 1 : 0;
+  // Evictions wait for the manifest, and a refused truck that repeats its files outdates it.
+  const bool frees_space = context_.may_evict() && context_.store.needs_space(version.key.truck);
+  Batch& batch = append_entry({std::move(version), std::move(callback), is_referenced});
+  batch.multipart_count += is_multipart ? 1 : 0;
+  batch.is_urgent |= frees_space;
 }
 
 void ManifestWriter::write_removal(catalog::Version version, EntryCallback callback) {
-  append_entry({std::move(version), std::move(callback)}).has_removal = true;
+  append_entry({std::move(version), std::move(callback)}).is_urgent = true;
 }
 
 ManifestWriter::Batch& ManifestWriter::append_entry(Entry entry) {
@@ -57,7 +60,7 @@ bool ManifestWriter::is_full(const Batch& batch) const {
 TimePoint ManifestWriter::get_next_deadline() const {
   if (is_writing_ || batches_.empty() || !context_.coordinator.get_cluster_id()) return kNever;
   if (is_full(batches_.front())) return TimePoint{};
-  return std::min(budget_time_, batches_.front().has_removal ? next_removal_time_ : kNever);
+  return std::min(budget_time_, batches_.front().is_urgent ? next_urgent_time_ : kNever);
 }
 
 void ManifestWriter::process(TimePoint now) {
@@ -65,7 +68,7 @@ void ManifestWriter::process(TimePoint now) {
   budget_time_ =
       std::clamp(budget_time_, now - (kBurstManifestCount - 1) * kManifestInterval, now) +
       kManifestInterval;
-  next_removal_time_ = now + kRemovalInterval;
+  next_urgent_time_ = now + kUrgentInterval;
   if (!stream_ || (stream_->has_failed_commit && now - stream_->start_time >= kMinStreamAge)) {
     stream_ = std::make_shared<Stream>(Stream{context_.random.draw_u64() | 1, now});
   }

@@ -42,7 +42,7 @@ class ManifestWriter final : public Task {
     Buffer manifest;
     std::vector<Entry> entries;
     std::size_t multipart_count = 0;
-    bool has_removal = false;
+    bool is_urgent = false;
   };
 
   struct Stream {
@@ -66,7 +66,7 @@ class ManifestWriter final : public Task {
   std::shared_ptr<Stream> stream_;
   std::uint64_t unwritten_entry_count_ = 0;
   bool is_writing_ = false;
-  TimePoint next_removal_time_;
+  TimePoint next_urgent_time_;
   TimePoint budget_time_;  // Advances by one interval with each manifest.
 };
 
