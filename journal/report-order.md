@@ -51,4 +51,6 @@ tie rules). The precision served only the order of reports, so the second is del
 Two known clocks that differ cannot say which is right: the later one [denied requests](bugs/fast_server_denies_request_during_upgrade.md), and the earlier one
 [reopened them](bugs/slow_peer_reopens_expired_request.md). Requests now need a majority of the voters within 60 s of the estimate. Without one,
 commands answer "unavailable", and a truck with requests is sent no list, since an empty one would cancel what it has. Its progress is still recorded.
+The last reading of a server that has been silent for 3 s counts only if every other clock agrees: an independent test saw a stopped
+server's wrong clock outvote a correct one. Dates still use that reading, since it usually outvotes the one wrong clock.
 `ServerEntry::is_voter()` alone decides who votes.

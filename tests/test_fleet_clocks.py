@@ -1,5 +1,6 @@
 """Orders and renewals when much time passes, or a clock is ahead."""
 
+import json
 import os
 import shutil
 
@@ -34,6 +35,29 @@ def test_request_outlives_a_clock_that_was_far_ahead(testbed, monkeypatch):
     assert "clip.mp4" not in server.run_admin("fleet requests").stdout
     restart_server(server, monkeypatch, "+0d")
     assert "pending" in server.run_admin("fleet requests").stdout
+
+
+def test_slow_peer_reopens_no_expired_request(testbed, monkeypatch):
+    servers = start_monitored_cluster(testbed, is_routable=False)
+    assert servers[0].run_admin("request", "--truck", "truck-1", "clip.mp4").returncode == 0
+    for server, offset in zip(servers, ("+32d", "+27d", "+32d")):
+        restart_server(server, monkeypatch, offset)
+    for server in servers:
+        wait_until(lambda: server.run_admin("fleet requests").returncode == 0, "a majority")
+        assert json.loads(server.run_admin("fleet requests", "--json").stdout)["state"] == "expired"
+
+
+def test_stopped_server_outvotes_no_clock(testbed, monkeypatch):
+    first, second, third = start_monitored_cluster(testbed, is_routable=False)
+    assert third.run_admin("request", "--truck", "truck-1", "clip.mp4").returncode == 0
+    for server in (first, second):
+        restart_server(server, monkeypatch, "+45d")
+    for server in (second, third):
+        wait_until(lambda: "clip.mp4" not in server.run_admin("fleet requests").stdout,
+                   "the majority of fast clocks")
+    assert first.process.stop() == 0
+    for server in (second, third):
+        wait_until(lambda: server.run_admin("fleet requests").returncode == 75, "the refusal")
 
 
 @pytest.mark.parametrize("may_repeat", [True, pytest.param(False, marks=pytest.mark.xfail(

@@ -4,6 +4,7 @@ namespace haul::cluster {
 namespace {
 
 constexpr std::int64_t kMaxClockLagSeconds = 60;
+constexpr Duration kMaxVoterSilence = 3s;
 
 // A link keeps its last reading for good, also of a server that has left the cluster and stopped.
 bool is_voter(const Context& context, ServerId id) {
@@ -14,12 +15,14 @@ bool is_voter(const Context& context, ServerId id) {
 
 // The known clocks of the voters, in ascending order. A peer may know the clock of a server that
 // this one has never reached, and `subtracts_leads` applies that knowledge.
-std::vector<std::int64_t> list_voter_times(const Context& context, bool subtracts_leads) {
+std::vector<std::int64_t> list_voter_times(const Context& context, bool subtracts_leads,
+                                           Duration max_silence = Duration::max()) {
   std::vector<std::int64_t> times;
   if (is_voter(context, context.self)) times.push_back(context.store.get_unix_seconds());
   for (const ServerId peer : context.links.list_peers()) {
     if (!is_voter(context, peer)) continue;
     const PeerLink& link = *context.links.find_link(peer);
+    if (link.get_silence(context.now) > max_silence) continue;
     if (const auto seconds = link.estimate_unix_seconds(context.now)) {
       const std::int64_t lead_seconds =
           subtracts_leads ? std::max<std::int64_t>(link.get_condition().clock_lead_seconds, 0) : 0;
@@ -64,8 +67,12 @@ ClusterTime estimate_cluster_time(const Context& context) {
     return std::abs(seconds - unix_seconds) <= kMaxClockLagSeconds;
   };
   const std::int64_t own_seconds = context.store.get_unix_seconds();
-  const std::ptrdiff_t agreeing_count =
-      std::ranges::count_if(list_voter_times(context, /*subtracts_leads=*/false), is_close);
+  // The last reading of a silent server may have been corrected since, so it outvotes no clock.
+  std::vector<std::int64_t> times =
+      list_voter_times(context, /*subtracts_leads=*/false, kMaxVoterSilence);
+  if (std::ranges::all_of(times, is_close))
+    times = list_voter_times(context, /*subtracts_leads=*/false);
+  const std::ptrdiff_t agreeing_count = std::ranges::count_if(times, is_close);
   return {unix_seconds, is_close(own_seconds) ? 0 : unix_seconds - own_seconds,
           context.placement &&
               2 * agreeing_count > std::ranges::count_if(context.placement->get_map().servers,
