@@ -13,10 +13,13 @@ Rules and requests called `fnmatch` directly, while `spool.ignore` had a parser 
 | `cam*` and the directory `camera/` | A rule tests base names only, as documented; the scanner applies `spool.ignore` to directories too | Full `.gitignore` semantics would change working rules, expendable ones included |
 | `video` and the directory `video/` | A pattern without a wildcard also names a directory | Matching only a file of that name repeats the bug |
 | `!x`, `@(a\|b)`, `{1..4}`, `.*\.mp4`, `*.a,*.b` | Refused by name | They would match only names that nobody has |
+| `a/*, b/*`, `*.(a\|b)`, `*.{a}`, `\.a$` | Refused by name | Splitting a list could widen a working `expendable` rule |
+| `keep\*`, `^keep/` | Also read as `keep/*` and `/keep/` | Refusing them would break the escaped names that the console requests |
 | A request with an initial slash | Refused | Only the truck knows `spool_dir`, so an absolute path would silently match nothing |
 
 An agent of 0.2 closes its connection on a request with `./`, and expands nothing. It gets one glob that covers the pattern, such as
-`*.m[pk][4v]`. Replacing each brace group by `*` is simpler, but fetches most of a spool over a modem. A bare directory name matches nothing there, as before.
+`*.m[pk][4v]`. Replacing each brace group by `*` is simpler, but fetches most of a spool over a modem. The glob keeps the common end too: without it, `{front,rear-left}/1403.mp4` became `*`.
+Alternatives that share neither end, such as `{*.mp4,front*}`, are refused in a request. A bare directory name matches nothing there, as before.
 
 ## A mistake
 

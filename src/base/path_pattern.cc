@@ -20,7 +20,7 @@ constexpr std::size_t kNoIndex = std::string_view::npos;
 constexpr std::string_view kWildcards = "*?[\\";
 
 // The notations of other programs, each as an fnmatch(3) pattern for the unescaped text.
-constexpr std::array<std::pair<const char*, const char*>, 7> kForeignNotations{{
+constexpr std::array<std::pair<const char*, const char*>, 9> kForeignNotations{{
     {"!*", R"(starts with "!", which negates only in spool.ignore; write "\!" for that character)"},
     {"*[@+!?*](*|*)*", R"(has an extended glob; write "{a,b}" for alternatives)"},
     {"*!(\\**)*", "has an extended glob, which cannot negate here"},
@@ -28,7 +28,13 @@ constexpr std::array<std::pair<const char*, const char*>, 7> kForeignNotations{{
     {"^*\\**", R"(is a regular expression; expected a form such as "video/*.mp4")"},
     {"*\\**$", R"(is a regular expression; expected a form such as "video/*.mp4")"},
     {"\\~/*", "must be relative to the spool directory"},
+    {"*.(*|*)*", R"x(has alternatives in parentheses; write "{a,b}")x"},
+    {"*\\*.{[[:alnum:]]*}", R"(has braces without a comma; write "*.mp4" or "*.{mp4,mkv}")"},
 }};
+// Likewise, for several patterns in one string.
+constexpr std::array kListNotations{R"(*\**[,;| ]\*.*)", R"(*/\*[,;| ]*[[:alnum:]]/*)",
+                                    R"(*/[,;|]*[[:alnum:]]/*)",
+                                    R"(*\*.[[:alnum:]]*[,;|]*[[:alnum:]]/*)"};
 
 // The index after the character, escape or bracket expression at `index`.
 std::size_t skip_element(std::string_view text, std::size_t index) {
@@ -73,7 +79,10 @@ void expand_braces(std::string_view text, std::vector<std::string>& results) {
   for (std::size_t index = 1; index < group.size() && results.size() <= kMaxGlobCount; ++index) {
     const std::size_t start = group[index - 1] + 1;
     const std::string_view choice = text.substr(start, group[index] - start);
-    const std::string_view trimmed = choice.substr(index > 1 && choice.starts_with(' ') ? 1 : 0);
+    std::string_view trimmed = choice.substr(index > 1 && choice.starts_with(' ') ? 1 : 0);
+    if (trimmed.ends_with(' ') && !trimmed.ends_with("\\ ") &&
+        text.substr(group[index]).starts_with(", "))
+      trimmed.remove_suffix(1);
     expand_braces(fmt::format("{}{}{}", text.substr(0, group.front()), trimmed,
                               text.substr(group.back() + 1)),
                   results);
@@ -104,7 +113,7 @@ std::vector<std::string> list_alternatives(std::string_view text) {
 }
 
 // `glob` has no braces with commas, and no initial or final slash. Returns null if it is valid.
-const char* find_defect(const std::string& glob) {
+const char* find_defect(const std::string& glob, bool needs_directory) {
   const std::string components = fmt::format("/{}/", glob);
   for (const std::string_view part : {"//"sv, "/./"sv, "/../"sv, "\0"sv}) {
     if (components.find(part) != kNoIndex)
@@ -115,14 +124,40 @@ const char* find_defect(const std::string& glob) {
   for (const auto& [notation, defect] : kForeignNotations) {
     if (::fnmatch(notation, masked.c_str(), 0) == 0) return defect;
   }
-  if (glob.find(".*\\.") != kNoIndex) return kForeignNotations[4].second;
-  if (::fnmatch("*\\**[,;| ]\\*.*", masked.c_str(), 0) == 0)
-    return R"(is a list; write "*.{mp4,mkv}" for alternatives)";
+  if (glob.find(".*\\.") != kNoIndex || (glob.find("\\.") != kNoIndex && masked.ends_with('$')))
+    return kForeignNotations[4].second;
+  for (const char* notation : kListNotations) {
+    if (::fnmatch(notation, (needs_directory ? masked + '/' : masked).c_str(), 0) == 0)
+      return R"(is a list; write "*.{mp4,mkv}" or "{video,audio}/*" for alternatives)";
+  }
   return nullptr;
 }
 
+// Reads an initial "^" as an anchor, and a backslash between names as a slash. Either may also be
+// meant literally, so the result is a further glob.
+std::string translate_foreign_path(std::string text) {
+  if (text.starts_with('^') && text.size() > 1 && absl::ascii_isalnum(text[1])) text[0] = '/';
+  for (std::size_t index = 0, end = 0; index + 1 < text.size(); index = end) {
+    end = skip_element(text, index);
+    if (index > 0 && text[index] == '\\' && absl::ascii_isalnum(text[index - 1]) &&
+        (text[index + 1] == '*' || absl::ascii_isalnum(text[index + 1])))
+      text[index] = '/';
+  }
+  return text;
+}
+
+// The end that all `globs` share after `start_index`, up to an escape or a bracket.
+std::string find_common_suffix(const std::vector<std::string>& globs, std::size_t start_index) {
+  std::string suffix = globs.front().substr(start_index);
+  suffix.erase(0, suffix.find_last_of("[]\\") + 1);
+  for (const std::string& glob : globs) {
+    while (!std::string_view(glob).substr(start_index).ends_with(suffix)) suffix.erase(0, 1);
+  }
+  return suffix.erase(0, suffix.find_first_not_of('*'));
+}
+
 // A glob that matches what any of `globs` matches: their characters by position, up to a wildcard
-// that they do not share.
+// that they do not share, and their common end.
 std::string merge_globs(const std::vector<std::string>& globs) {
   if (globs.size() == 1) return globs.front();
   std::string merged;
@@ -134,7 +169,7 @@ std::string merge_globs(const std::vector<std::string>& globs) {
     }
     if (characters == "\0"sv) return merged;
     if (characters.find_first_of(characters.size() == 1 ? "[\\"sv : "*?[]\\!^-\0"sv) != kNoIndex)
-      return merged + '*';
+      return merged + '*' + find_common_suffix(globs, index);
     merged += characters.size() == 1 ? characters : '[' + characters + ']';
   }
 }
@@ -161,10 +196,12 @@ Expected<PathPattern> PathPattern::parse(std::string_view text) {
   const std::vector<std::string> alternatives = list_alternatives(text);
   for (const std::string& alternative : alternatives) {
     const Glob glob = parse_glob(alternative);
-    if (const char* defect = find_defect(glob.text))
+    if (const char* defect = find_defect(glob.text, glob.needs_directory))
       return make_error(ErrorCause::kInvalidArgument, "the pattern {:?} {}", text, defect);
     for (std::string& expansion : expand_double_asterisks(glob.text))
       pattern.globs_.push_back({std::move(expansion), glob.is_anchored, glob.needs_directory});
+    if (const std::string path = translate_foreign_path(alternative); path != alternative)
+      pattern.globs_.push_back(parse_glob(path));
     if (pattern.globs_.size() > kMaxGlobCount) {
       return make_error(ErrorCause::kInvalidArgument,
                         R"(the braces and "**" of the pattern {:?} have more than {} combinations)",
@@ -231,8 +268,11 @@ std::string PathPattern::make_covering_glob() const {
                                 glob.needs_directory ? "/*" : ""));
   }
   const std::string merged = merge_globs(texts);
-  // Without its slash, the start of a path would be compared with base names.
-  return needs_path && texts.size() > 1 && merged.find('/') == kNoIndex ? "*" : merged;
+  if (!needs_path || texts.size() == 1 || merged.find('/') != kNoIndex) return merged;
+  // Without a slash, the start of a path would be compared with base names. No path starts with
+  // one, so it is harmless as a further choice for the first character.
+  if (merged.starts_with('[')) return "[/" + merged.substr(1);
+  return absl::ascii_isalnum(merged[0]) ? fmt::format("[/{}]{}", merged[0], merged.substr(1)) : "*";
 }
 
 }  // namespace haul

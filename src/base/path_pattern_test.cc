@@ -29,6 +29,14 @@ TEST(PathPatternTest, UsualSpellingsMatchTheirFiles) {
   }
 }
 
+TEST(PathPatternTest, ReadsBackslashesAndAnInitialCaretAsInOtherPrograms) {
+  for (const PathPattern pattern :
+       {"keep\\*", "keep\\old\\*.db", "^keep/", "^keep", "*.{db , cfg}"}) {
+    EXPECT_TRUE(pattern.matches_file("keep/old/a.db")) << pattern.get_text();
+    EXPECT_FALSE(pattern.matches_file("logs/keep/a.log")) << pattern.get_text();
+  }
+}
+
 TEST(PathPatternTest, NameWithoutAWildcardMayBeADirectory) {
   for (const PathPattern pattern : {"video", "/video", "video/front", "**/front", "{a,front}"})
     EXPECT_TRUE(pattern.matches_file("video/front/clip.mp4")) << pattern.get_text();
@@ -54,6 +62,10 @@ TEST(PathPatternTest, SpecialCharactersCanStandForThemselves) {
                                    {"[{]a,b}", "{a,b}"},
                                    {"\\!a", "!a"},
                                    {"a ", "a "},
+                                   {"a\\*", "a*"},
+                                   {"^a/", "^a/b"},
+                                   {"*, *", "Smith, John"},
+                                   {"*/Smith, John/*", "a/Smith, John/b"},
                                    {"a (1).jpg", "a (1).jpg"},
                                    {"a\\\\", "a\\"},
                                    {"[\\]/]!.mp4", "]!.mp4"}})
@@ -80,6 +92,13 @@ TEST(PathPatternTest, RefusesOtherNotationsByName) {
            {"*.mp4$", "regular expression"},
            {"*.mp4,*.mkv", "list"},
            {"*.mp4 *.mkv", "list"},
+           {"keep/*, db/*", "list"},
+           {"keep/* db/*", "list"},
+           {"keep/,db/", "list"},
+           {"*.db;keep/*", "list"},
+           {"*.(db|cfg)", "parentheses"},
+           {"*.{mp4}", "without a comma"},
+           {"\\.mp4$", "regular expression"},
            {"~/spool/*", "relative"},
            {"{a,b,c}{a,b,c}{a,b,c}{a,b,c}", "combinations"},
            {std::string(5000, 'a'), "5000 bytes"}}) {
@@ -90,11 +109,14 @@ TEST(PathPatternTest, RefusesOtherNotationsByName) {
 }
 
 TEST(PathPatternTest, CoveringGlobStaysNarrow) {
-  for (const auto& [text, expected_glob] : {std::pair{"camera/*.mp4", "camera/*.mp4"},
-                                            {"./camera/*", "camera/*"},
-                                            {"**/video/*", "*video/*"},
-                                            {"*.{mp4,mkv}", "*.m[pk][4v]"},
-                                            {"a\\*[b]", "a\\*[b]"}})
+  for (const auto& [text, expected_glob] :
+       {std::pair{"camera/*.mp4", "camera/*.mp4"},
+        {"./camera/*", "camera/*"},
+        {"**/video/*", "*video/*"},
+        {"*.{mp4,mkv}", "*.m[pk][4v]"},
+        {"{front,rear-left}/1403.mp4", "[fr][re][oa][nr]*t/1403.mp4"},
+        {"{front/a,rear-left/b}", "[/fr][re][oa][nr]*"},
+        {"a\\*[b]", "a\\*[b]"}})
     EXPECT_EQ(PathPattern(text).make_covering_glob(), expected_glob);
 }
 

@@ -16,8 +16,14 @@ Expected<> FileRequest::widen_for_old_agents() {
     return validate_request_pattern(pattern);
   const Expected<PathPattern> parsed_pattern = PathPattern::parse(pattern);
   HAUL_TRY(parsed_pattern);
-  if (std::string glob = parsed_pattern->make_covering_glob(); glob != pattern)
-    exact_pattern = std::exchange(pattern, std::move(glob));
+  std::string glob = parsed_pattern->make_covering_glob();
+  if (glob == "*" && pattern.find('{') != std::string::npos) {
+    return make_error(ErrorCause::kInvalidArgument,
+                      "the alternatives of the pattern {:?} share no start or end, so an agent of "
+                      "release 0.2 would send its whole spool; request each separately",
+                      pattern);
+  }
+  if (glob != pattern) exact_pattern = std::exchange(pattern, std::move(glob));
   constexpr std::int64_t kMarginNs = kAssumedRecordingDuration.count();
   exact_until_ns = until_ns;
   if (until_ns) until_ns = std::min(*until_ns, INT64_MAX - kMarginNs) + kMarginNs;
