@@ -132,7 +132,10 @@ Expected<> write_spool_list(Client& client, const ListRequest& request, bool sho
       return write(format_spool_table(spool));
     }
     std::string text;
-    for (const Json& file : spool.at("files")) text += dump_json(file) + '\n';
+    for (Json file : spool.at("files")) {
+      file["ordered"] = spool.value("ordered", true);
+      text += dump_json(file) + '\n';
+    }
     return write(text);
   });
 }
