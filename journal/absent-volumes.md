@@ -27,13 +27,17 @@ for two cards only cause the earlier behaviour.
   at once, and the order is restored when the first card returns.
 - A request that misses a file waits for a volume that left after its arrival. Any request waits 10 minutes for an empty mount point, and then counts it as a
   file that could not be saved. A card that another has replaced delays no later request.
+- A request counts its unsaved files by volume. With one total, an independent test saw another card's clips replace the missing ones, and `--wait` exit with 0.
+  A list of the matched files would do too, but has no bound.
+- A spool that is recreated on the same file system is no empty mount point. A request that has found the exact path that it names awaits no card.
+- A state of 0.2 knows no volume, so after the upgrade a request that misses a file waits 10 minutes.
 - A volume is forgotten after 24 hours of run time, since a wall clock proves no duration.
 
 The locks, the inotify watches and the recovery of logs belong to one file system, so the service starts again when `spool_dir` or `state_dir` leads to
 another. The journal is written through a descriptor of its directory. A covered state directory gets the file `mount_point`, and later starts wait for the
 mount instead of running with that directory's stale quota counts.
 
-The first start with a late mount cannot know of the card. It has no record to lose either.
+The first start with a late mount cannot know of the card. It has no record to lose, but it [ends running requests](bugs/first_late_mount_of_state_ends_request.md) if the state is on that card.
 
 ## Tests
 

@@ -12,8 +12,9 @@ It should need no rule, so the agent must learn that the file is to be followed:
 | The control socket | The command would need `state_dir`, and a running agent |
 | An empty marker file beside the log | Chosen. It is also the lock against a second writer. A marker with content is uploaded, so no user's bytes hide under that name |
 
-The log keeps its rule's priority, links and settle time, so it completes 2 s after the end of the input. A rotated name keeps the extension, so that
-a generation which the agent first sees there still has the rule for `*.log`.
+The log keeps its rule's priority, links and settle time, so it completes 2 s after the end of the input. Rules and requests also match a rotated file
+by its log's name. Keeping only the extension, as at first, served `*.log` but lost a rule for `engine.log`.
 
 On a full disk the command closes its file, which the agent can then save and delete, and blocks the producer. Dropping lines would be a gap. After a
-signal it reads on for up to 5 s, since the signal usually reaches the producer too.
+signal it reads on for up to 5 s, since the signal usually reaches the producer too. A blocked signal is delivered even if it is ignored, so the
+command leaves ignored ones alone; it ended under `nohup` before.

@@ -10,6 +10,7 @@ from harness.agents import Agent
 from harness.files import write_random_file
 from harness.mounts import mount_ext4, mount_file_system
 from harness.namespaces import run_checked
+from harness.releases import get_previous_binary
 
 pytestmark = pytest.mark.privileged
 
@@ -59,10 +60,10 @@ def check_resumed_upload(agent, version_count=1):
     assert agent.fetch_stored_hashes() == agent.hashes
 
 
-def start_request(agent):
+def start_request(agent, pattern="*.mp4"):
     server = agent.route.server
     return server.testbed.start_haul("request", *server.get_admin_arguments(), "--truck", "truck-1",
-                                     "--wait", "*.mp4")
+                                     "--wait", pattern)
 
 
 def count_accepted_requests(agent):
@@ -125,6 +126,96 @@ def test_upload_survives_another_card_with_a_file_of_its_name(testbed, subdirect
     card.mount()
     agent.start()
     check_resumed_upload(agent, 2)
+
+
+@pytest.mark.parametrize("subdirectory", ["", "camera"])
+@pytest.mark.parametrize("stops_agent", [False, True])
+def test_clips_of_another_card_replace_no_requested_one(testbed, subdirectory, stops_agent):
+    agent, card = start_upload(testbed, subdirectory, ON_REQUEST_RULE)
+    other_card = Card(testbed, card.mount_point)
+    (other_card.directory / "other.mp4").write_text("other")
+    request = start_request(agent)
+    wait_for_partial_upload(agent)
+    if stops_agent:
+        assert agent.process.stop() == 0
+    card.unmount()
+    other_card.mount()
+    if stops_agent:
+        agent.start()
+    agent.wait_for_log('other.mp4" size')
+    save_probe_file(agent, "probe")
+    other_card.unmount()
+    card.mount()
+    assert request.wait() == 0, request.describe()
+    assert set(agent.hashes.values()) <= set(agent.list_complete_hashes())
+
+
+def test_request_survives_a_late_mount_at_the_first_start_after_an_upgrade(testbed):
+    agent = Agent(open_route(testbed, "udp"), RATE_LIMIT + ON_REQUEST_RULE)
+    card = Card(testbed, agent.spool)
+    write_random_file(card.directory / "clip.mp4", CLIP_SIZE, 1)
+    card.mount()
+    current_binary, testbed.binary = testbed.binary, get_previous_binary()
+    agent.start()
+    testbed.binary = current_binary
+    request = start_request(agent)
+    wait_for_partial_upload(agent)
+    assert agent.process.stop() == 0
+    card.unmount()
+    agent.start()
+    save_probe_file(agent, "probe")
+    card.mount()
+    assert request.wait() == 0, request.describe()
+
+
+@pytest.mark.xfail(strict=True, raises=AssertionError,
+                   reason="journal/bugs/first_late_mount_of_state_ends_request.md")
+def test_request_survives_the_first_late_mount_of_spool_and_state(testbed):
+    agent = Agent(open_route(testbed, "udp"), RATE_LIMIT + ON_REQUEST_RULE)
+    card = Card(testbed, agent.spool)
+    agent.spool, agent.state_directory = card.mount_point / "spool", card.mount_point / "state"
+    for directory in (card.mount_point, card.directory):
+        (directory / "spool").mkdir()
+    card.mount()
+    agent.add_file("clip.mp4", CLIP_SIZE)
+    agent.start()
+    request = start_request(agent)
+    wait_for_partial_upload(agent)
+    assert agent.process.stop() == 0
+    card.unmount()
+    agent.start()
+    agent.wait_for_log("received the request")
+    for name in ("first", "second", "third"):
+        save_probe_file(agent, name)
+    card.mount()
+    assert request.wait() == 0, request.describe()
+
+
+def test_recreated_spool_delays_no_request(testbed):
+    agent = Agent(open_route(testbed, "udp"), ON_REQUEST_RULE)
+    Card(testbed, agent.spool).mount()
+    agent.spool /= "spool"
+    agent.spool.mkdir()
+    agent.start()
+    save_probe_file(agent, "probe")
+    assert agent.process.stop() == 0
+    shutil.rmtree(agent.spool)
+    agent.spool.mkdir()
+    agent.start()
+    assert start_request(agent).wait() == 3
+
+
+def test_removed_card_delays_no_request_for_the_path_of_a_present_file(testbed):
+    agent = Agent(open_route(testbed, "udp"), ON_REQUEST_RULE)
+    card = Card(testbed, agent.spool / "camera")
+    card.mount()
+    agent.start()
+    save_probe_file(agent, "camera/probe")
+    assert agent.process.stop() == 0
+    card.unmount()
+    agent.add_file("clip.mp4", 10)
+    agent.start()
+    assert start_request(agent, "clip.mp4").wait() == 0
 
 
 def test_request_fails_for_a_file_that_was_deleted_from_a_present_card(testbed):

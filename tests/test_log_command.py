@@ -2,6 +2,7 @@
 
 import signal
 import subprocess
+import time
 
 import pytest
 
@@ -79,6 +80,32 @@ def test_reads_on_after_a_signal_and_a_deletion(testbed, spool):
     writer.popen.stdin.write(b"last\n")
     assert writer.wait() == 0, writer.describe()
     assert read_generations(spool) == ["last\n"]
+
+
+def test_ignored_signal_stays_ignored(testbed, spool):
+    writer = testbed.start_haul("log", "engine.log", "--spool-dir", spool, stdin=subprocess.PIPE,
+                                bufsize=0, wrapper=["nohup"])
+    writer.popen.stdin.write(b"first\n")
+    wait_until(lambda: read_generations(spool) == ["first\n"], "the first line")
+    writer.send_signal(signal.SIGHUP)
+    time.sleep(7)  # Exceeds the time for which it reads after a termination signal.
+    writer.popen.communicate(b"last\n")
+    assert read_generations(spool) == ["first\nlast\n"]
+
+
+@pytest.mark.parametrize("name", ["engine.log", "engine"])
+@pytest.mark.parametrize("setting", ["on_request = true", 'links = "unmetered_only"'])
+def test_rotated_file_keeps_the_rule_and_the_requests_of_its_log(testbed, name, setting):
+    agent = Agent(open_route(testbed), f'rule = [{{pattern = "{name}", {setting}}}]\n')
+    writer = start_writer(testbed, agent.spool, name, "--max-size", 1200)
+    writer.popen.communicate(make_lines(0, 300).encode())
+    agent.add_file("probe", 10, age_s=0)
+    agent.start("--metered", "lo")
+    agent.wait_for_log('saved "probe"')
+    assert [version["name"] for version in agent.list_versions()] == ["probe"]
+    result = agent.route.server.run_admin("request", "--truck", "truck-1", "--wait", name)
+    assert result.returncode == 0, result.stderr
+    assert [version["complete"] for version in agent.list_versions()] == [True] * 4
 
 
 def test_refuses_a_second_writer_and_names_outside_the_spool(testbed, spool):

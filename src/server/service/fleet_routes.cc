@@ -8,9 +8,13 @@ Expected<admin::SpoolReport> filter_listing(const admin::ListRequest& request,
   Expected<admin::SpoolReport> report = fleet::decode_listing(listing);
   HAUL_TRY(report);
   std::erase_if(report->listing.entries, [&](const upload::SpoolEntry& entry) {
+    // A truck does not repeat its listing while an open file grows.
+    const absl::Time end = entry.state == "open"
+                               ? absl::InfiniteFuture()
+                               : absl::FromUnixSeconds(entry.modification_unix_seconds);
     return !entry.name.starts_with(request.query.name_prefix) ||
            !request.overlaps_recording(absl::FromUnixSeconds(entry.estimate_start_unix_seconds()),
-                                       absl::FromUnixSeconds(entry.modification_unix_seconds));
+                                       end);
   });
   return report;
 }

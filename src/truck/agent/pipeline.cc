@@ -202,6 +202,7 @@ QueuedFile Pipeline::make_queued_file(const std::string& path, const FileStat& s
       .modification_time =
           context_.now - compute_system_age(get_dated_stat(stat, is_temporary), read_clocks_()),
       .settle_time = std::max(rule.settle_time, is_temporary ? kLongSettleTime : Duration{}),
+      .volume_id = rule.follows ? 0 : context_.volumes.find_volume_id(path),
       .is_temporary = is_temporary};
   file.is_requested = inventory_.is_requested(path, file);
   return file;

@@ -6,6 +6,7 @@
 #include <map>
 #include <set>
 
+#include "base/rotated_name.h"
 #include "base/tagged_codec.h"
 #include "upload/protocol/recording.h"
 
@@ -24,7 +25,8 @@ struct UnsavedFiles {
   std::uint64_t caught_up_count = 0;
   bool has_waiting_file = false;
   std::set<std::uint64_t> log_numbers;
-  std::multimap<std::int64_t, FileIdentity> open_files;  // By modification time.
+  std::map<std::uint64_t, std::uint64_t> volume_file_counts;  // By volume id.
+  std::multimap<std::int64_t, FileIdentity> open_files;       // By modification time.
 
   void add_file(const SpoolFileView& file, bool is_caught_up) {
     ++file_count;
@@ -67,7 +69,9 @@ bool has_matching_dates(const RequestRecord& record, const SpoolFileView& file,
   const bool is_newer = creation_time_ns > record.arrival_system_time_ns && file_age >= 0s &&
                         (file_age < clocks.run_time - Duration(record.arrival_run_time_ns) ||
                          creation_time_ns > record.arrival_bound_ns.value_or(INT64_MAX));
-  return !is_newer && time_ns >= request.since_ns.value_or(INT64_MIN) &&
+  const std::int64_t end_ns =
+      file.has_writer ? std::max(time_ns, clocks.system_time.count()) : time_ns;
+  return !is_newer && end_ns >= request.since_ns.value_or(INT64_MIN) &&
          upload::estimate_recording_start(file.recording_start_ns, time_ns) <
              request.get_until_ns().value_or(INT64_MAX);
 }
@@ -75,8 +79,39 @@ bool has_matching_dates(const RequestRecord& record, const SpoolFileView& file,
 // A name from a listing matches itself, unless it has the backslash of a pattern that is escaped.
 bool matches_request(const RequestRecord& record, const std::string& name) {
   const std::string& text = record.request.get_pattern();
-  return (text == name && text.find('\\') == std::string::npos) ||
-         record.get_pattern().matches_file(name);
+  if ((text == name && text.find('\\') == std::string::npos) ||
+      record.get_pattern().matches_file(name))
+    return true;
+  const std::optional<std::string> log_name = remove_rotation_time(name);
+  return log_name && record.get_pattern().matches_file(*log_name);
+}
+
+void record_named_file(RequestRecord& record, const SpoolFileView& file) {
+  record.has_named_file |= file.path == record.request.get_pattern();
+}
+
+// A request that has found the one file that it names expects no other from an absent volume.
+bool may_have_unseen_match(const RequestRecord& record, const UnreadDirectory& directory) {
+  return !(record.has_named_file && directory.volume_id != 0) &&
+         record.get_pattern().may_match_below(directory.path);
+}
+
+// Returns the number of matched files that have left with an absent volume.
+std::uint64_t update_volumes(RequestRecord& record, const UnsavedFiles& files,
+                             const std::vector<UnreadDirectory>& unread_directories) {
+  for (const auto& [id, file_count] : files.volume_file_counts) {
+    auto volume = std::ranges::find(record.volumes, id, &VolumeProgress::volume_id);
+    if (volume == record.volumes.end()) volume = record.volumes.insert(volume, {id});
+    volume->unsaved_file_count = std::max(volume->unsaved_file_count, file_count);
+  }
+  std::uint64_t absent_count = 0;
+  for (const auto& [id, unsaved_count] : record.volumes) {
+    if (std::ranges::count(unread_directories, id, &UnreadDirectory::volume_id) == 0) continue;
+    const auto present = files.volume_file_counts.find(id);
+    absent_count +=
+        unsaved_count - (present == files.volume_file_counts.end() ? 0 : present->second);
+  }
+  return absent_count;
 }
 
 bool is_match(const RequestRecord& record, const SpoolFileView& file, const Clocks& clocks) {
@@ -94,8 +129,8 @@ bool waits_for_directory(const RequestRecord& record, std::uint64_t present_file
   // The start of the absence is known only to the second.
   const bool was_running =
       directory.absence_start_time >= Duration(record.arrival_run_time_ns) - 2s;
-  return (directory.is_awaited || (misses_file && was_running)) &&
-         record.get_pattern().may_match_below(directory.path);
+  return (directory.is_awaited && may_have_unseen_match(record, directory)) ||
+         (misses_file && was_running && record.get_pattern().may_match_below(directory.path));
 }
 
 // Returns true if the request need not wait for the log.
@@ -112,7 +147,11 @@ bool update_log(RequestRecord& record, std::uint64_t number, const SpoolFileView
 void count_file(RequestRecord& record, const SpoolFileView& file, UnsavedFiles& files) {
   files.add_file(file, file.log_number && update_log(record, *file.log_number, file));
   if (file.log_number) files.log_numbers.insert(*file.log_number);
-  if (file.log_number || (file.status != FileStatus::kOpen && !has_open_file(record, file))) return;
+  if (file.volume_id != 0) ++files.volume_file_counts[file.volume_id];
+  record_named_file(record, file);
+  if (file.log_number ||
+      (file.status != FileStatus::kOpen && !file.has_writer && !has_open_file(record, file)))
+    return;
   files.open_files.emplace(file.modification_time_ns, get_identity(file));
   if (files.open_files.size() > kMaxOpenFileCount) files.open_files.erase(files.open_files.begin());
 }
@@ -197,6 +236,11 @@ bool RequestTable::record_saved_file(const SpoolFileView& file, const Clocks& cl
     record.saved_bytes += file.size;
     if (is_selected) record.logs.erase(log);
     std::erase(record.open_files, get_identity(file));
+    const auto volume =
+        std::ranges::find(record.volumes, file.volume_id, &VolumeProgress::volume_id);
+    if (volume != record.volumes.end() && volume->unsaved_file_count > 0)
+      --volume->unsaved_file_count;
+    record_named_file(record, file);
     is_counted = true;
   }
   return is_counted;
@@ -227,6 +271,12 @@ bool RequestTable::update_progress(const SpoolWalker& walker, bool is_complete,
     RequestRecord& record = state_.records[index];
     UnsavedFiles& files = totals[index];
     if (!record.is_open()) continue;
+    const std::uint64_t absent_count = update_volumes(record, files, unread_directories);
+    if (absent_count > 0) {
+      record.matched_file_count =
+          std::max(record.matched_file_count, record.saved_file_count + record.lost_log_count +
+                                                  files.file_count + absent_count);
+    }
     const bool is_final =
         is_complete &&
         !std::ranges::any_of(unread_directories, [&](const UnreadDirectory& directory) {
@@ -241,10 +291,11 @@ bool RequestTable::update_progress(const SpoolWalker& walker, bool is_complete,
     if (!is_final || files.has_waiting_file) continue;
     record.logs.clear();
     record.open_files.clear();
+    record.volumes.clear();
     has_ended = record.is_done = true;
     record.saved_file_count += files.caught_up_count;
     if (std::ranges::any_of(unread_directories, [&](const UnreadDirectory& directory) {
-          return directory.counts_as_file && record.get_pattern().may_match_below(directory.path);
+          return directory.counts_as_file && may_have_unseen_match(record, directory);
         })) {
       ++record.matched_file_count;
     }
@@ -256,6 +307,12 @@ bool RequestTable::update_progress(const SpoolWalker& walker, bool is_complete,
 
 bool RequestTable::has_open_request() const {
   return std::ranges::any_of(state_.records, &RequestRecord::is_open);
+}
+
+bool RequestTable::has_open_request_with_since() const {
+  return std::ranges::any_of(state_.records, [](const RequestRecord& record) {
+    return record.is_open() && record.request.since_ns;
+  });
 }
 
 std::vector<upload::RequestReport> RequestTable::list_reports() const {

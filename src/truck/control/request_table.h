@@ -23,6 +23,16 @@ struct UnreadDirectory {
   bool is_awaited = false;     // The request does not end.
   // The run time at which its volume left. An earlier request that misses a file does not end.
   std::optional<Duration> absence_start_time;
+  std::uint64_t volume_id = 0;  // Of an absent volume.
+};
+
+// The most files that a request has matched on one volume, less those that it has saved since.
+struct VolumeProgress {
+  std::uint64_t volume_id = 0;
+  std::uint64_t unsaved_file_count = 0;
+
+  HAUL_FIELDS(volume_id, unsaved_file_count)
+  bool operator==(const VolumeProgress&) const = default;
 };
 
 struct FileIdentity {
@@ -69,6 +79,9 @@ struct RequestRecord {
   std::vector<SelectedLog> logs;  // Ordered by number.
   std::vector<FileIdentity> open_files;
   std::uint64_t lost_log_count = 0;  // They have ended below their target.
+  // Keeps the files of another card from replacing those of an absent one in the counts.
+  std::vector<VolumeProgress> volumes;
+  bool has_named_file = false;  // It has matched a file whose path is the text of its pattern.
   mutable PatternCache pattern_cache;
 
   // Matches nothing if the request is from release 0.2, and its pattern is now refused.
@@ -77,7 +90,7 @@ struct RequestRecord {
 
   HAUL_FIELDS(request, arrival_system_time_ns, arrival_run_time_ns, is_listed, is_done,
               saved_file_count, saved_bytes, matched_file_count, matched_bytes, arrival_bound_ns,
-              logs, open_files, lost_log_count)
+              logs, open_files, lost_log_count, volumes, has_named_file)
   bool operator==(const RequestRecord&) const = default;
 };
 
@@ -109,6 +122,7 @@ class RequestTable {
                        const std::vector<UnreadDirectory>& unread_directories = {});
 
   [[nodiscard]] bool has_open_request() const;
+  [[nodiscard]] bool has_open_request_with_since() const;
   [[nodiscard]] const RequestState& get_state() const { return state_; }
   [[nodiscard]] std::vector<upload::RequestReport> list_reports() const;
 

@@ -111,6 +111,21 @@ TEST_F(RequestTableTest, FileThatVanishesOrKeepsFailingStaysMatchedAndUnsaved) {
   EXPECT_THAT(table_.list_reports(), testing::ElementsAre(RequestReport{7, 2, 20, 0, true}));
 }
 
+TEST_F(RequestTableTest, FileOfAnotherVolumeDoesNotReplaceAnAbsentOne) {
+  ASSERT_TRUE(set_requests({{7, "*.mp4"}}));
+  SpoolFileView file{.path = name_, .name = name_, .is_requested = true, .volume_id = 1};
+  EXPECT_FALSE(
+      table_.update_progress([&](const FileVisitor& visit) { visit(file); }, true, clocks_));
+  file.volume_id = 2;
+  table_.record_saved_file(file, clocks_);
+  const auto visit_no_file = [](const FileVisitor&) {};
+  EXPECT_FALSE(table_.update_progress(
+      visit_no_file, true, clocks_,
+      {{.counts_as_file = false, .absence_start_time = 2h, .volume_id = 1}}));
+  EXPECT_TRUE(table_.update_progress(visit_no_file, true, clocks_));
+  EXPECT_THAT(table_.list_reports(), testing::ElementsAre(RequestReport{7, 2, 0, 1, true}));
+}
+
 TEST_F(RequestTableTest, NameWithPatternCharactersMatchesItself) {
   ASSERT_TRUE(set_requests({{1, "camera/d[1].mp4"}}));
   EXPECT_TRUE(is_requested("camera/d[1].mp4", 1h));

@@ -35,6 +35,8 @@ struct SpoolFileView {
   // Empty if `size` is older than that request, or if the log is about to complete.
   std::optional<std::uint64_t> confirmed_size;
   std::int64_t recording_start_ns = 0;  // From upload::find_recording_start().
+  bool has_writer = false;              // Its recording continues, whatever its modification time.
+  std::uint64_t volume_id = 0;  // On which it was found; 0 if unknown, and for a followed log.
 };
 
 using FileVisitor = std::function<void(const SpoolFileView& file)>;

@@ -17,6 +17,7 @@ struct Candidate {
   std::uint64_t size = 0;
   std::int64_t modification_time_ns = 0;
   FileStatus status{};
+  bool has_writer = false;
   std::uint32_t recording_seconds = 0;
 };
 
@@ -29,8 +30,10 @@ std::uint32_t compute_recording_seconds(const SpoolFileView& file) {
 
 upload::SpoolEntry make_entry(const Candidate& file) {
   constexpr std::array kStateNames{"queued", "uploading", "on_request", "open", "failed", "open"};
-  return {*file.path, file.size, Duration(file.modification_time_ns) / 1s,
-          kStateNames.at(static_cast<std::size_t>(file.status)), file.recording_seconds};
+  return {
+      *file.path, file.size, Duration(file.modification_time_ns) / 1s,
+      kStateNames.at(static_cast<std::size_t>(file.has_writer ? FileStatus::kOpen : file.status)),
+      file.recording_seconds};
 }
 
 void keep_first_candidates(std::vector<Candidate>& files, std::size_t count) {
@@ -48,7 +51,7 @@ Buffer encode_listing(const SpoolWalker& walker, std::uint64_t order_version) {
   std::uint64_t file_count = 0;
   walker([&](const SpoolFileView& file) {
     ++file_count;
-    files.push_back({&file.path, file.size, file.modification_time_ns, file.status,
+    files.push_back({&file.path, file.size, file.modification_time_ns, file.status, file.has_writer,
                      compute_recording_seconds(file)});
     if (files.size() == kMaxListedFileCount * 3 / 2)
       keep_first_candidates(files, kMaxListedFileCount);

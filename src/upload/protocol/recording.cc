@@ -5,8 +5,9 @@
 namespace haul::upload {
 namespace {
 
-// A file that was written faster was copied or converted, so its birth time is not the start.
-constexpr Duration kMinWriteDuration = 1s;
+// A file that was written faster may be a copy, whose birth time is not the start. The usual
+// segments of one minute stay above it.
+constexpr Duration kMinWriteDuration = 45s;
 // A date before 2001 comes from a clock that had not been set.
 constexpr std::int64_t kMinSetClockTimeNs = 978'307'200'000'000'000;
 
@@ -15,11 +16,12 @@ std::int64_t subtract_saturating(std::int64_t time_ns, Duration duration) {
 }
 
 bool has_plausible_birth_time(const RecordingHints& hints) {
+  const bool may_be_short = hints.is_growing || hints.segment_duration;
   return hints.birth_time_ns != 0 &&
          (hints.birth_time_ns < kMinSetClockTimeNs) ==
              (hints.modification_time_ns < kMinSetClockTimeNs) &&
-         hints.birth_time_ns <= subtract_saturating(hints.modification_time_ns,
-                                                    hints.is_growing ? 0s : kMinWriteDuration);
+         hints.birth_time_ns <=
+             subtract_saturating(hints.modification_time_ns, may_be_short ? 0s : kMinWriteDuration);
 }
 
 }  // namespace

@@ -22,7 +22,8 @@ TEST(RecordingTest, StartsAtAPlausibleBirthTime) {
 }
 
 TEST(RecordingTest, AssumesADurationForACopyOrAnUnsetClock) {
-  for (const Duration birth_time : {Duration(0s), Duration(30s), kEnd - 200ms, kEnd, kEnd + 1h})
+  for (const Duration birth_time :
+       {Duration(0s), Duration(30s), kEnd - 40s, kEnd - 200ms, kEnd, kEnd + 1h})
     EXPECT_EQ(compute_duration(birth_time), kAssumedRecordingDuration) << birth_time.count();
 }
 

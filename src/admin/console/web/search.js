@@ -14,7 +14,7 @@ export function createFileFilter(text) {
   const offsetMs = 1000 * (3600 * hours + 60 * minutes + Number(seconds || 0));
   const lengthMs = seconds ? 1000 : 60000;
   return (file) => {
-    const endMs = Date.parse(file.modification_time);
+    const endMs = Math.max(Date.parse(file.modification_time), file.state === "open" ? Date.now() : 0);
     const sinceMs = offsetMs + (date ? Date.parse(date) : Math.floor((endMs - offsetMs) / DAY_MS) * DAY_MS);
     return file.name.includes(text) || (endMs >= sinceMs && Date.parse(file.recording_start_time) < sinceMs + lengthMs);
   };

@@ -60,7 +60,8 @@ struct RuleSet {
   // By name. Learned from the spool, so it grows while the configuration is constant.
   mutable std::map<std::string, Rule> piped_log_rules;
 
-  // The first rule that matches, or the default.
+  // The first rule that matches, or the default. A rotated file of `haul log` also has its log's
+  // name.
   [[nodiscard]] const Rule& find_rule(const std::string& name) const;
   // From now on `name` is followed, with the other settings of its rule, unless it needs a request.
   void add_piped_log(const std::string& name) const;

@@ -66,8 +66,9 @@ struct VolumeIdentity {
   // Of a directory on its file system. It survives a remount and a reboot, and is not 0.
   std::uint64_t id = 0;
   bool is_mount_point = false;
+  std::uint64_t file_system_id = 0;  // 0 if none survives a reboot.
 
-  HAUL_FIELDS(id, is_mount_point)
+  HAUL_FIELDS(id, is_mount_point, file_system_id)
   bool operator==(const VolumeIdentity&) const = default;
 };
 

@@ -16,6 +16,7 @@
 #include <utility>
 
 #include "base/file.h"
+#include "base/rotated_name.h"
 #include "os/runtime/event_loop.h"
 #include "truck/agent/core/rules.h"
 #include "truck/source/posix_file.h"
@@ -144,7 +145,6 @@ class LogWriter {
     return {};
   }
 
-  // To "engine.20270108T140200.123456Z.log", which keeps the rule for "*.log".
   Expected<> rotate_file() const {
     std::error_code error;
     if (std::filesystem::is_directory(std::filesystem::symlink_status(path_, error)))
@@ -153,7 +153,7 @@ class LogWriter {
     do {
       target.replace_filename(
           path_.stem().native() +
-          absl::FormatTime(".%Y%m%dT%H%M%E6SZ", absl::Now(), absl::UTCTimeZone()) +
+          absl::FormatTime(kRotationTimeFormat, absl::Now(), absl::UTCTimeZone()) +
           path_.extension().native());
     } while (std::filesystem::exists(target, error));
     if (::rename(path_.c_str(), target.c_str()) != 0 && errno != ENOENT)
@@ -171,13 +171,18 @@ class LogWriter {
   TimePoint start_time_;
 };
 
-// Turns the first termination signal into a deadline.
+// Turns the first termination signal into a deadline. An ignored one, as under nohup, stays
+// ignored.
 class StopDeadline {
  public:
   StopDeadline() {
     sigset_t signals;
     ::sigemptyset(&signals);
-    for (const int number : {SIGHUP, SIGINT, SIGTERM}) ::sigaddset(&signals, number);
+    for (const int number : {SIGHUP, SIGINT, SIGTERM}) {
+      struct sigaction action {};
+      if (::sigaction(number, nullptr, &action) != 0 || action.sa_handler != SIG_IGN)
+        ::sigaddset(&signals, number);
+    }
     ::sigprocmask(SIG_BLOCK, &signals, nullptr);
     signals_ = FileDescriptor(::signalfd(-1, &signals, SFD_CLOEXEC));
   }

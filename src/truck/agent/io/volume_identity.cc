@@ -76,7 +76,7 @@ Expected<VolumeIdentity> read_volume_identity(const FileDescriptor& directory,
     fields[2] = file_system.f_blocks;
   }
   return VolumeIdentity{load_big_endian<std::uint64_t>(compute_sha256(encode(fields)).data()) | 1U,
-                        is_mount_point(directory, status)};
+                        is_mount_point(directory, status), fields[4]};
 }
 
 }  // namespace haul::agent

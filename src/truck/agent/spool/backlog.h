@@ -22,6 +22,7 @@ struct QueuedFile {
   TimePoint modification_time;  // An estimate on the monotonic clock.
   Duration settle_time{};
   TimePoint deadline = kNever;  // Of the link policy.
+  std::uint64_t volume_id = 0;  // See control::SpoolFileView.
   std::uint8_t failure_count = 0;
   bool is_temporary = false;  // See SpoolPolicy::temporary_patterns.
   bool is_original = false;   // It is known not to be the copy of a followed file.

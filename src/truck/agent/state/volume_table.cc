@@ -30,7 +30,8 @@ VolumeTable::VolumeTable(StateStore& store, InstanceTable& instances)
     : store_(store),
       instances_(instances),
       start_run_time_(std::chrono::milliseconds(store.get_state().truck.run_time_ms)),
-      run_time_(start_run_time_) {
+      run_time_(start_run_time_),
+      may_lack_volume_(get_volumes().empty() && !store.get_state().requests.records.empty()) {
   // This run may reuse the number of an erased record.
   for (const Volume& volume : get_volumes()) {
     std::erase_if(edit_volume(volume).record_numbers, [this](std::uint64_t number) {
@@ -117,6 +118,11 @@ bool VolumeTable::may_be_on_absent_volume(const std::string& path) const {
   });
 }
 
+std::uint64_t VolumeTable::find_volume_id(const std::string& path) const {
+  const Volume* volume = find_volume(path);
+  return volume == nullptr ? 0 : volume->identity.id;
+}
+
 std::vector<control::UnreadDirectory> VolumeTable::list_unread_directories() const {
   std::vector<control::UnreadDirectory> directories;
   for (const Volume& volume : get_volumes()) {
@@ -128,8 +134,11 @@ std::vector<control::UnreadDirectory> VolumeTable::list_unread_directories() con
          .counts_as_file = is_expected,
          .is_awaited =
              is_expected && run_time_ < std::max(start_time, start_run_time_) + kMountTimeout,
-         .absence_start_time = start_time});
+         .absence_start_time = start_time,
+         .volume_id = volume.identity.id});
   }
+  if (may_lack_volume_ && run_time_ < start_run_time_ + kMountTimeout)
+    directories.push_back({.counts_as_file = false, .absence_start_time = start_run_time_});
   return directories;
 }
 
@@ -165,12 +174,14 @@ bool VolumeTable::is_absent(const Volume& volume) const {
 }
 
 // A mount point differs from another card by being no mount itself. Below the root of a mount, only
-// its emptiness suggests that it is not the spool.
+// its emptiness suggests that it is not the spool, unless it was recreated on the same file system.
 bool VolumeTable::is_unmounted(const Volume& volume) const {
   const Volume* present = find_volume(volume.directory);
   if (present == nullptr || present->directory != volume.directory) return true;
+  const bool is_recreated = volume.identity.file_system_id != 0 &&
+                            volume.identity.file_system_id == present->identity.file_system_id;
   return !present->identity.is_mount_point &&
-         (volume.identity.is_mount_point || !present->has_had_file);
+         (volume.identity.is_mount_point || (!present->has_had_file && !is_recreated));
 }
 
 void VolumeTable::mark_absent(const Volume& volume) {

@@ -38,6 +38,8 @@ class VolumeTable {
   // Rises whenever a volume leaves or returns.
   [[nodiscard]] std::uint64_t get_change_count() const { return change_count_; }
   [[nodiscard]] bool may_be_on_absent_volume(const std::string& path) const;
+  // Of the present volume that contains `path`; 0 if there is none.
+  [[nodiscard]] std::uint64_t find_volume_id(const std::string& path) const;
   // One for each absent volume.
   [[nodiscard]] std::vector<control::UnreadDirectory> list_unread_directories() const;
   // Names an absent volume that no other has replaced; with `needs_record`, one with an upload.
@@ -61,6 +63,8 @@ class VolumeTable {
   InstanceTable& instances_;
   Duration start_run_time_;
   Duration run_time_;
+  // The state has requests but no volumes, as one of release 0.2 does.
+  bool may_lack_volume_;
   VolumeReadings readings_;  // The latest of this run, for the directories of the known volumes.
   std::set<std::uint64_t> held_numbers_;
   std::uint64_t change_count_ = 0;

@@ -25,7 +25,9 @@ SpoolFileView make_view(const std::string& path, const std::string& name, const 
           file.stat.inode,
           /*log_number=*/std::nullopt,
           /*confirmed_size=*/std::nullopt,
-          file.find_recording_start_ns()};
+          file.find_recording_start_ns(),
+          /*has_writer=*/false,
+          file.volume_id};
 }
 
 std::optional<std::uint64_t> find_log_number(const InstanceTable& instances,
@@ -91,7 +93,7 @@ bool SpoolInventory::is_requested(const std::string& path, const QueuedFile& fil
   if (!context_.requests.has_open_request()) return false;
   SpoolFileView view = make_view(path, path, file, FileStatus::kQueued);
   view.log_number = find_log_number(context_.instances, path, file);
-  return context_.requests.is_requested(view, read_clocks());
+  return context_.requests.is_requested(add_writer_state(view, file), read_clocks());
 }
 
 void SpoolInventory::handle_saved_file(const Transfer& transfer) {
@@ -105,8 +107,10 @@ void SpoolInventory::handle_saved_file(const Transfer& transfer) {
 // A gap record follows its log.
 void SpoolInventory::apply_requests(Transfer& transfer) const {
   if (is_gap_record(transfer)) return;
-  transfer.set_requested(context_.requests.has_open_request() &&
-                         context_.requests.is_requested(make_view(transfer), read_clocks()));
+  transfer.set_requested(
+      context_.requests.has_open_request() &&
+      context_.requests.is_requested(add_writer_state(make_view(transfer), transfer.get_file()),
+                                     read_clocks()));
 }
 
 void SpoolInventory::update(TimePoint scan_start_time,
@@ -114,23 +118,47 @@ void SpoolInventory::update(TimePoint scan_start_time,
   if (context_.now < next_update_time_) return;
   next_update_time_ = context_.now + kIntervalPerFile * std::ssize(backlog_.get_entries());
   const auto walker = std::bind_front(&SpoolInventory::visit_files, this);
+  start_writer_probes(scan_start_time);
   summary_ = control::summarize_spool(walker);
+  const bool has_new_writer = writer_probe_.take_new_writer();
   if (!context_.requests.has_open_request()) return;
+  if (has_new_writer) apply_requests();
+  const bool is_complete =
+      scan_start_time >= request_time_ && (!context_.requests.has_open_request_with_since() ||
+                                           writer_probe_.has_covered(request_time_));
   const control::Clocks clocks = read_clocks();
   // The dates of a log change as it grows.
   for (Transfer* transfer : dispatcher_.list_transfers()) {
     if (transfer->get_generation() != nullptr) apply_requests(*transfer);
   }
-  if (context_.requests.update_progress(walker, scan_start_time >= request_time_, clocks,
-                                        unread_directories))
+  if (context_.requests.update_progress(walker, is_complete, clocks, unread_directories))
     apply_requests();
+}
+
+// Listings need the writers of the held files too, which no transfer inspects.
+void SpoolInventory::start_writer_probes(TimePoint scan_start_time) {
+  const bool needs_all_files = context_.requests.has_open_request_with_since();
+  for (const auto& [path, entry] : backlog_.get_entries()) {
+    if (needs_all_files || entry.file.rule->is_on_request) writer_probe_.add_file(path, entry.file);
+  }
+  for (const Transfer* transfer : dispatcher_.list_transfers()) {
+    if (needs_all_files && transfer->get_generation() == nullptr && !transfer->has_record())
+      writer_probe_.add_file(transfer->get_path(), transfer->get_file());
+  }
+  writer_probe_.start_round(needs_all_files ? scan_start_time : TimePoint::min());
+}
+
+SpoolFileView SpoolInventory::add_writer_state(SpoolFileView view, const QueuedFile& file) const {
+  view.has_writer = writer_probe_.has_writer(view.path, file.stat);
+  return view;
 }
 
 void SpoolInventory::apply_requests() {
   const control::Clocks clocks = read_clocks();
   for (const auto& [path, entry] : backlog_.get_entries()) {
     QueuedFile file = entry.file;
-    file.is_requested = context_.requests.is_requested(make_view(path, entry, context_), clocks);
+    file.is_requested = context_.requests.is_requested(
+        add_writer_state(make_view(path, entry, context_), file), clocks);
     if (file.is_requested == entry.file.is_requested) continue;
     if (file.is_requested) file.failure_count = 0;
     const bool is_due = entry.state == FileState::kReady || entry.state == FileState::kHeld ||
@@ -151,7 +179,8 @@ void SpoolInventory::visit_files(const control::FileVisitor& visitor) const {
   };
   for (const auto& [path, entry] : backlog_.get_entries()) {
     if (entry.state == FileState::kRetained) continue;
-    if (!is_counted(path, entry.file)) visitor(make_view(path, entry, context_));
+    if (!is_counted(path, entry.file))
+      visitor(add_writer_state(make_view(path, entry, context_), entry.file));
   }
   for (const Transfer* transfer : dispatcher_.list_transfers()) {
     if (transfer->is_saved() || is_gap_record(*transfer) ||
@@ -159,7 +188,7 @@ void SpoolInventory::visit_files(const control::FileVisitor& visitor) const {
       continue;
     // One that has ended without returning to the backlog is gone, or will be observed again.
     if (!transfer->get_outcome() || transfer->get_outcome()->state)
-      visitor(make_view(*transfer, request_time_));
+      visitor(add_writer_state(make_view(*transfer, request_time_), transfer->get_file()));
   }
 }
 

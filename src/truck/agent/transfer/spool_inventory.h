@@ -1,12 +1,13 @@
 // Looks at all unsaved files together: to match them with requests, and to summarize them.
 #pragma once
 
+#include "truck/agent/spool/writer_probe.h"
 #include "truck/agent/state/file_ages.h"
 #include "truck/agent/transfer/dispatcher.h"
 
 namespace haul::agent {
 
-// Performs no I/O and reads no monotonic clock. The references must outlive it.
+// Never blocks, and reads no monotonic clock. The references must outlive it.
 class SpoolInventory {
  public:
   SpoolInventory(SpoolContext& context, Backlog& backlog, Dispatcher& dispatcher,
@@ -28,11 +29,15 @@ class SpoolInventory {
  private:
   [[nodiscard]] control::Clocks read_clocks() const;
   void apply_requests();
+  void start_writer_probes(TimePoint scan_start_time);
+  [[nodiscard]] control::SpoolFileView add_writer_state(control::SpoolFileView view,
+                                                        const QueuedFile& file) const;
 
   SpoolContext& context_;
   Backlog& backlog_;
   Dispatcher& dispatcher_;
   const std::function<ClockReading()>& read_clocks_;
+  WriterProbe writer_probe_{context_};
   control::SpoolSummary summary_;
   TimePoint request_time_;  // Of the last list.
   TimePoint next_update_time_;
