@@ -112,6 +112,8 @@ One file per design decision or [bug](#bugs), with its options, measurements and
 
 ## Testing
 
+- [Models for uploads with two replicas down](availability-models.md)
+- [Holds and catalog segments: the models](holds-and-segments.md)
 - [The time of CI, and of one edit](ci-time.md)
 - [Audit of the promises](audit.md)
 - [Bugs that the checkers found](checker-findings.md)
@@ -196,6 +198,7 @@ those written during the work on 0.2.1 are in `tests/reproductions` of commits 9
 - [A followed log ignored a new on_request rule](bugs/on_request_ignored_for_followed_log.md)
 - [A followed log left 14% of a long link idle](bugs/slow_log_leaves_long_link_idle.md)
 - [A forged DATA_ACK went unnoticed on a connection with one path](bugs/forged_data_ack_on_one_path.md)
+- [A forged document version outlasted a stolen server key](bugs/forged_version_outlasts_stolen_server_key.md)
 - [A formerly fast clock hid a drained server's manifest from restored replicas](bugs/fast_clock_hides_manifest_from_restore.md)
 - [A forward clock step aged the files of an earlier boot](bugs/clock_step_erases_files_of_earlier_boot.md)
 - [A forward clock step during an upgrade aged the files of 0.2.0](bugs/step_during_upgrade_erases_files.md)
@@ -250,7 +253,7 @@ those written during the work on 0.2.1 are in `tests/reproductions` of commits 9
 - [A missing object of a moved archive was unavailable for good](bugs/missing_object_of_moved_archive_is_unavailable.md)
 - [A move to another service accepted an outdated copy of the archive](bugs/move_to_other_service_accepts_outdated_copy.md)
 - [A new host denied files while its archive was unmounted](bugs/unmounted_archive_is_not_rebuilt.md)
-- [A new replica copies the uncommitted side of a fork (open)](bugs/repair_copies_uncommitted_fork.md)
+- [A new replica copied the uncommitted side of a fork](bugs/repair_copies_uncommitted_fork.md)
 - [A new single server adopted a cluster's archive](bugs/single_server_takes_cluster_id.md)
 - [A new state uploaded files before its configuration had arrived](bugs/new_state_uploads_before_configuration.md)
 - [A newer backup passed for a restart after an older one had been restored](bugs/second_restore_denies_saved_files.md)
@@ -560,6 +563,7 @@ those written during the work on 0.2.1 are in `tests/reproductions` of commits 9
 - [The deadline is 61 s, or 66 s, rather than 60 s (no defect)](bugs/deadline_exceeds_60_seconds.md)
 - [The drain of the last, damaged copy of a committed tail shortened the prefix](bugs/drain_of_damaged_last_copy_shortens_prefix.md)
 - [The durability checker reported the removal of a delayed attempt](bugs/checker_reports_removal_of_delayed_attempt.md)
+- [The first late mount of the state ends a running request (open)](bugs/first_late_mount_of_state_ends_request.md)
 - [The first range of a large object of an earlier release waits for all of it (open)](bugs/old_object_delays_first_range.md)
 - [The join backoff paused a plaintext stream whose subflows delivered data](bugs/join_backoff_pauses_plaintext_stream.md)
 - [The largest progress_timeout expired at once](bugs/maximum_progress_timeout_fails_at_once.md)
@@ -581,6 +585,7 @@ those written during the work on 0.2.1 are in `tests/reproductions` of commits 9
 - [The test of slow connections timed out, and then checked no reset](bugs/slow_connection_test_times_out.md)
 - [The truncation of a log with an updated header discarded its backup](bugs/waiting_log_discards_backup.md)
 - [The udp network ignored denied prefixes behind a NAT](bugs/udp_ignores_denied_prefix.md)
+- [The uncommitted side of a fork is the longer one (open)](bugs/longer_uncommitted_fork_blocks_queries.md)
 - [The upgrade from 0.1 marked pending events as delivered](bugs/upgrade_drops_undelivered_events.md)
 - [The upgrade from 0.1 merged another cluster's tombstones](bugs/upgrade_imports_removal_of_other_cluster.md)
 - [Three causes of pauses above 2 s, among them that of seed 1044](bugs/pause_behind_long_records.md)

@@ -63,3 +63,10 @@ The simulation and the tests found these:
 
 The study estimated 1,100 new lines for 2,150 deleted ones. The deletion was as estimated, but the additions are about 3,100 lines: the prototype had no
 durable headers, no journal, no lack of space, no hard links and no order of versions. An unsaved log takes twice its space.
+
+## The limits, checked independently
+
+The check found the study's argument overstated. A read lease does delay `O_TRUNC` (2 s in its test), so A is inherent only while a writer has the file open.
+For B, a `copytruncate` copy in a readable `olddir` could be recovered, and a hard link would survive a deletion; the agent does neither, which is a
+trade-off and no limit. The deleted scripts `copytruncate_without_copy`, `killed_agent_loses_deleted_log` and `clean_stop_loses_log_without_space` still show their
+losses, now with gap records. Their replacements assert those records, and are therefore not as strict.
