@@ -24,11 +24,12 @@ bool restores_state(const storage::UploadState& entry, const storage::UploadStat
 class ManifestCheck final : public Operation<std::uint64_t> {
  public:
   ManifestCheck(Context& context, ManifestWriter& manifests, catalog::Version version,
-                ResultCallback callback)
+                bool replaces_damaged_manifest, ResultCallback callback)
       : Operation(std::move(callback)),
         context_(context),
         manifests_(manifests),
-        version_(std::move(version)) {}
+        version_(std::move(version)),
+        replaces_damaged_manifest_(replaces_damaged_manifest) {}
 
   void start() {
     const std::optional<storage::ManifestReference>& reference = version_.state.manifest;
@@ -58,6 +59,11 @@ class ManifestCheck final : public Operation<std::uint64_t> {
   }
 
   void handle_error(const Error& error) {
+    if (error.cause == ErrorCause::kDamaged && !replaces_damaged_manifest_) {
+      return finish(make_error(error.cause,
+                               "manifest {} is damaged; copy it again, or delete it: {}", key_,
+                               error.message));
+    }
     if (error.cause != ErrorCause::kNotFound && error.cause != ErrorCause::kDamaged) {
       return finish(make_unexpected(error));
     }
@@ -83,6 +89,7 @@ class ManifestCheck final : public Operation<std::uint64_t> {
   Context& context_;
   ManifestWriter& manifests_;
   catalog::Version version_;
+  bool replaces_damaged_manifest_;
   std::string key_;
   std::uint64_t read_size_ = 0;
 };
@@ -91,7 +98,14 @@ class ManifestCheck final : public Operation<std::uint64_t> {
 
 void check_manifest(Context& context, ManifestWriter& manifests, catalog::Version version,
                     Callback<std::uint64_t> callback) {
-  start_operation<ManifestCheck>(context, manifests, std::move(version), std::move(callback));
+  start_operation<ManifestCheck>(context, manifests, std::move(version),
+                                 /*replaces_damaged_manifest=*/false, std::move(callback));
+}
+
+void repair_manifest(Context& context, ManifestWriter& manifests, catalog::Version version,
+                     Callback<std::uint64_t> callback) {
+  start_operation<ManifestCheck>(context, manifests, std::move(version),
+                                 /*replaces_damaged_manifest=*/true, std::move(callback));
 }
 
 }  // namespace haul::exporter

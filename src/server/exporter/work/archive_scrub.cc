@@ -174,12 +174,12 @@ void ArchiveScrub::scrub_record(const storage::UploadRecord& record, TimePoint n
 
 void ArchiveScrub::scrub_manifest(const storage::UploadRecord& record, TimePoint now) {
   charge_request(0, now);
-  check_manifest(context_, manifests_, {record.key, record.state},
-                 [this, callback = track_request<std::uint64_t>(record.key)](
-                     const Expected<std::uint64_t>& read_size) {
-                   step_time_ += context_.config.compute_scrub_read_time(read_size.value_or(0));
-                   callback(read_size);
-                 });
+  repair_manifest(context_, manifests_, {record.key, record.state},
+                  [this, callback = track_request<std::uint64_t>(record.key)](
+                      const Expected<std::uint64_t>& read_size) {
+                    step_time_ += context_.config.compute_scrub_read_time(read_size.value_or(0));
+                    callback(read_size);
+                  });
 }
 
 void ArchiveScrub::check_object(const upload::VersionKey& key, const storage::ExportRecord& object,
