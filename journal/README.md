@@ -112,6 +112,7 @@ One file per design decision or [bug](#bugs), with its options, measurements and
 
 ## Testing
 
+- [Replicated blocks and archive commits: the models](blocks-and-chunks.md)
 - [Models for uploads with two replicas down](availability-models.md)
 - [Holds and catalog segments: the models](holds-and-segments.md)
 - [The time of CI, and of one edit](ci-time.md)
@@ -223,6 +224,7 @@ those written during the work on 0.2.1 are in `tests/reproductions` of commits 9
 - [A link sent more than its `rate_limit` (open)](bugs/rate_limit_ignores_acks.md)
 - [A link whose subflow could not rejoin was unused for 4 s](bugs/silent_subflow_that_cannot_rejoin.md)
 - [A local renewal left an applied certificate order rejected](bugs/local_renewal_leaves_rejected_certificate.md)
+- [A locked object that 0.2.1 removed fails the verification (open)](bugs/locked_removal_fails_verification.md)
 - [A log that lost its name lost its rule](bugs/overtaken_log_becomes_expendable.md)
 - [A log that regained its size within one poll was not uploaded](bugs/regrown_log_is_not_uploaded.md)
 - [A log that regrows at once and is then idle loses a generation](bugs/idle_regrown_log_is_lost.md)
