@@ -210,13 +210,17 @@ void CaptureTable::remove_generation(Generation& generation, std::function<void(
         [spool = context_.config.file_system, earlier_captures, path,
          capture = generation.state.capture] {
           for (const auto& earlier : earlier_captures) std::ignore = earlier->mark_superseded();
-          const bool is_unlinked = capture && spool->remove_file(path) &&
-                                   spool->sync_directory(std::string(kCaptureDirectory));
-          return std::pair(is_unlinked, is_unlinked || (capture && capture->erase_content()));
+          // A failed CaptureFile::create_file() may have left a file without a header.
+          if (!capture)
+            return std::pair(false, spool->read_stat(path) && !spool->remove_file(path));
+          const bool is_unlinked =
+              spool->remove_file(path) && spool->sync_directory(std::string(kCaptureDirectory));
+          const bool is_erased = !is_unlinked && capture->erase_content();
+          return std::pair(is_unlinked || is_erased, is_erased);
         },
         [this, &generation, path, completion](std::pair<bool, bool> result) {
-          const auto [is_unlinked, is_gone] = result;
-          if (is_gone && !is_unlinked && erased_paths_.size() < kMaxGenerationCount)
+          const auto [is_gone, needs_unlink] = result;
+          if (needs_unlink && erased_paths_.size() < kMaxGenerationCount)
             erased_paths_.push_back(path);
           generation.file.reset();
           schedule_update();
