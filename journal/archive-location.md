@@ -29,6 +29,8 @@ export also knows the register under which it was written. An operation therefor
 - **Objects that are recorded as lost fail later verifications**, until they are removed or sent again. Exit code 0 then has one meaning.
 - **An object that an unconfirmed location lacks is written again** if a replica has its bytes. It uses the record of a loss, without the
   alert, since that path already handles a concurrent removal.
+- **A missing object with a later committed revision is checked again.** At first this also required another tag, but S3 gives equal bytes an
+  equal ETag, so a peer's rewrite between the HEAD and the quorum read was reported as a defect.
 - **A purge compares its location after the tombstone's commit.** Before it, a stale server deletes from the former archive and succeeds: `CHECK_AFTER_QUORUM=false`.
 
 ## Model

@@ -113,6 +113,26 @@ TEST_F(ArchiveVerificationTest, RemovalThatThisDiskHasMissedIsNoDefect) {
   EXPECT_EQ(get_register().round.state, RoundState::kPassed);
 }
 
+TEST_F(ArchiveVerificationTest, ObjectThatAPeerRewritesWithAnEqualTagIsNoDefect) {
+  const TestFile file = export_file(make_test_file("clip", 1000));
+  change_location();
+  auto object = bucket_.objects.extract(make_content_key(file));
+  storage::UploadState& peer_state = coordinator_->peer_states[file.key];
+  peer_state = get_record(file).state;
+  ++peer_state.exports.at(0).revision;
+  int request_count = 0;
+  select_fault_ = [&](RequestKind, const std::string& key) {
+    if (key == make_content_key(file) && ++request_count == 2) {
+      bucket_.objects.insert(std::move(object));
+    }
+    return RequestFault();
+  };
+  move_archive();
+  run_for(10s);
+  EXPECT_EQ(get_register().round.state, RoundState::kPassed);
+  select_fault_ = nullptr;
+}
+
 TEST_F(ArchiveVerificationTest, DefectsBeyondTheListAreCountedAndTheResultSurvivesARestart) {
   export_files(catalog::kMaxListedDefectCount + 50);
   change_location();

@@ -62,9 +62,12 @@ class RecordVerification final : public Operation<VerificationResult> {
     if (is_lost && find_covering_object(committed, record_.copy) != nullptr && !object.is_partial) {
       return check_next_object();
     }
-    if (is_lost ? !object.is_partial && needs_object(committed, record_.copy)
-                : error.cause == ErrorCause::kDamaged && current->tag != object.tag &&
-                      current->revision > object.revision) {
+    // Only the revision shows a later write: S3 gives equal bytes an equal tag.
+    if (!is_lost && current->revision > object.revision) {
+      objects_.push_back(*current);
+      return check_next_object();
+    }
+    if (is_lost && !object.is_partial && needs_object(committed, record_.copy)) {
       return finish(
           make_error(ErrorCause::kUnavailable, "object {} is being written again", object.key));
     }
