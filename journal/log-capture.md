@@ -55,6 +55,8 @@ The simulation and the tests found these:
 - A capture that could not be unlinked was uploaded again after a restart, as the latest version. It is now emptied first.
 - A capture that was updated in place, and whose log a power loss had cut, never completed.
 - On FAT, a log that a power loss had cut was rewritten without a new date, and deleted unsaved. Such a file is now compared again before it counts as finished.
+- After a start, a generation whose log did not match ended as soon as the scan had, as if every copy were in that scan. A rotation between the scan
+  and the comparison had its copy uploaded again. Such a generation now waits 3 s for its copy, as after any truncation.
 - The quick comparison that precedes a full one included the trailing zeros of a preallocated copy, so the rotation check found duplicates in one run of two.
 - Without space, the copy of a busy log is nearly always shorter than what the agent has read, so it matched nothing, and lost the protection of its
   log's rule. This one case still compares only the first 4 KiB. A wrong guess gives the file another name, and loses no byte.

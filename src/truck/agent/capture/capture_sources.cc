@@ -170,10 +170,12 @@ void CaptureTable::handle_match(const SourceMatch& match,
     generation.other_path = candidate.path;
     return request_poll(generation);
   }
-  for (const Generation& generation : generations_) {
+  for (Generation& generation : generations_) {
     const CaptureHeader& header = generation.get_header();
     if (!generation.awaits_source() || !is_last_source(header, candidate.path, candidate.stat))
       continue;
+    // The truncation may be later than the scan, so its copy has kCopyTimeout to be observed.
+    generation.read_time = generation.modification_time = now;
     // The log has changed at some time after the last write that the agent has seen.
     candidate.start_time_ns = header.stat.modification_time_ns;
     candidate.creation_time_ns = candidate.stat.modification_time_ns;

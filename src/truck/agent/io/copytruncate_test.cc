@@ -223,6 +223,20 @@ TEST_F(FollowTest, CopyTakesNoDeadlineFromTheRuleOfItsPath) {
   EXPECT_THAT(get_ingest().contents, IsEmpty());
 }
 
+TEST_F(FollowTest, CopyThatTheFirstScanMissesIsNotUploaded) {
+  append_line("first");
+  start_agent();
+  run_until_committed(5);
+  stop_agent();
+  spool_.write_file("engine.log", "");
+  start_agent();
+  run_agent(1s);
+  spool_.write_file("engine.log.1", "first");
+  run_until_removed("engine.log.1");
+  EXPECT_THAT(list_complete_versions("engine.log"), testing::Contains("first"));
+  EXPECT_THAT(list_complete_versions("engine.log.1"), IsEmpty());
+}
+
 TEST_F(FollowTest, NumberedLogThatIsReplacedWhileTheAgentIsStoppedIsNoCopy) {
   spool_.write_file("can.log", "header,");
   spool_.write_file("can-2.log", "header,first");
