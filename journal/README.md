@@ -235,6 +235,7 @@ those written during the work on 0.2.1 are in `tests/reproductions` of commits 9
 - [A log that was updated in place was uploaded again without bound](bugs/updated_log_is_uploaded_repeatedly.md)
 - [A log with a numbered name was taken for the copy of another](bugs/numbered_log_is_saved_under_other_name.md)
 - [A log without O_APPEND was not uploaded after copytruncate](bugs/truncation_without_append_stops_uploads.md)
+- [A log without a notification is not captured before the next scan](bugs/unnotified_log_is_not_captured.md)
 - [A log's copy kept the deadline of another rule](bugs/log_copy_takes_deadline_of_other_rule.md)
 - [A long read-back failed `send -`](bugs/long_read_back_fails_stream_upload.md)
 - [A lost object blocked the replacement of a dead server](bugs/lost_object_blocks_replacement.md)
@@ -581,6 +582,7 @@ those written during the work on 0.2.1 are in `tests/reproductions` of commits 9
 - [The scrub exceeded `scrub_rate` after every ETag had changed](bugs/scrub_ignores_rate_after_bucket_copy.md)
 - [The scrub only logged an object that it could not read](bugs/unreadable_object_raises_no_alert.md)
 - [The share of a cell misses its limits on real packets and in six simulated cells (open)](bugs/cell_shares_miss_their_limits.md)
+- [The simulation's audit reports the object of a removal that has failed](bugs/audit_reports_object_of_failed_removal.md)
 - [The size of bytes on a replaced disk blocked a later replacement](bugs/stale_size_blocks_replacement.md)
 - [The status gives only the id of a removed server of 0.2.0](bugs/status_omits_name_of_removed_old_server.md)
 - [The store that replaced a deleted one was refused at the next start](bugs/second_restart_refuses_new_directory.md)

@@ -267,7 +267,7 @@ std::string PathPattern::make_covering_glob() const {
                                 absl::StrReplaceAll(glob.text, {{"**/", "*"}}),
                                 glob.needs_directory ? "/*" : ""));
   }
-  const std::string merged = merge_globs(texts);
+  std::string merged = merge_globs(texts);
   if (!needs_path || texts.size() == 1 || merged.find('/') != kNoIndex) return merged;
   // Without a slash, the start of a path would be compared with base names. No path starts with
   // one, so it is harmless as a further choice for the first character.
