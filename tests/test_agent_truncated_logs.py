@@ -4,16 +4,19 @@ import fcntl
 import hashlib
 import json
 import os
+import shutil
 import signal
 import sqlite3
 import struct
 import subprocess
+import time
 
 import pytest
 
 from harness import compute_sha256, open_route, wait_until
 from harness.agents import Agent
 from harness.mounts import mount_ext4, mount_file_system
+from harness.releases import get_previous_binary
 
 FOLLOW_RULE = 'rule = [{pattern = "engine.log", follow = true}]\n'
 EXT4_IOC_SHUTDOWN, EXT4_NO_LOG_FLUSH = 0x8004587D, 2
@@ -123,6 +126,28 @@ def test_capture_gives_its_space_back_and_returns(testbed):
         agent.wait_for_capture(b"")
         subprocess.run(["mount", "-o", "remount,size=80m", agent.spool], check=True)
         agent.wait_for_capture(content)
+        writer.truncate(0)
+        agent.run_control("resume")
+        wait_for_hashes(agent, [content])
+
+
+@pytest.mark.privileged
+def test_expendable_files_make_room_for_a_capture(testbed):
+    agent = Agent(open_route(testbed), 'spool.min_free_space = "16MiB"\n' + FOLLOW_RULE.replace(
+        "}]", '}, {pattern = "*.mp4", expendable = true, on_request = true}]'))
+    mount_file_system(testbed, agent.spool, "-t", "tmpfs", "-o", "size=40m", "tmpfs")
+    for index in range(28):
+        agent.add_file(f"{index}.mp4", 1 << 20)
+    agent.start()
+    agent.run_control("pause")
+    agent.wait_for_log("deleted the unsaved file")
+    content = os.urandom(3 << 20)
+    with (agent.spool / "engine.log").open("ab", buffering=0) as writer:
+        writer.write(content)
+        agent.wait_for_capture(content)
+        wait_until(lambda: shutil.disk_usage(agent.spool).free >= 16 << 20, "min_free_space")
+        assert agent.read_captures() == [content]
+        assert len(list(agent.spool.glob("*.mp4"))) >= 16
         writer.truncate(0)
         agent.run_control("resume")
         wait_for_hashes(agent, [content])
@@ -261,3 +286,45 @@ def test_copies_continue_logs_without_o_append_after_a_restart(testbed):
     wait_for_hashes(agent, contents)
     wait_until(lambda: len(agent.list_files()) == len(contents), "the removal of the copies")
     assert count_stored_bytes(agent) == sum(map(len, contents))
+
+
+@pytest.mark.xfail(strict=True, raises=AssertionError,
+                   reason="journal/bugs/copytruncate_during_upgrade_leaves_partial_version.md")
+def test_copy_continues_a_log_of_the_previous_release(testbed):
+    agent = Agent(open_route(testbed), FOLLOW_RULE)
+    new_binary, testbed.binary = testbed.binary, get_previous_binary()
+    with (agent.spool / "engine.log").open("ab", buffering=0) as writer:
+        writer.write(b"sent")
+        agent.start()
+        agent.wait_for_commit()
+        agent.process.stop()
+        testbed.binary = new_binary
+        (agent.spool / "engine.log.1").write_text("sent unsent")
+        writer.truncate(0)
+    agent.start()
+    wait_for_hashes(agent, [b"sent unsent"])
+    assert agent.fetch_text("engine.log") == "sent unsent"
+
+
+@pytest.mark.xfail(strict=True, raises=AssertionError,
+                   reason="journal/bugs/late_capture_of_updates.md")
+def test_update_of_a_large_log_survives_a_truncation(testbed):
+    agent = Agent(open_route(testbed), FOLLOW_RULE)
+    path = agent.spool / "engine.log"
+    content = os.urandom(32 << 20)
+    with path.open("wb", buffering=0) as writer:
+        writer.write(content)
+        agent.start()
+        agent.wait_for_capture(content)
+        # The agent sees the update and the append as one modification.
+        agent.process.popen.send_signal(signal.SIGSTOP)
+        os.waitid(os.P_PID, agent.process.popen.pid, os.WSTOPPED | os.WNOWAIT)
+        os.pwrite(writer.fileno(), b"update", 30 << 20)
+        writer.write(b"line")
+        agent.process.popen.send_signal(signal.SIGCONT)
+        wait_until(lambda: agent.read_captures()[0].endswith(b"line"), "the capture")
+        time.sleep(0.25)  # The promised delay.
+        expected_hash = compute_sha256(path)
+        writer.truncate(0)
+        agent.wait_for_log('saved "engine.log" ')
+    assert expected_hash in agent.list_complete_hashes()

@@ -41,11 +41,12 @@ struct CaptureHeader {
   GapCause gap_cause = GapCause::kNone;
   bool is_gap_saved = false;
   bool has_unknown_order = false;  // It has started after the rotation of its file.
+  std::uint64_t lost_size = 0;     // Of the uncaptured bytes that it had when it ended.
 
   HAUL_FIELDS(id, number, name, path, moved_path, stat, source_stat, creation_time_ns,
               first_modification_time_ns, start_offset, prefix_state, captured_size,
               uncaptured_state, written_back_size, is_updated, is_source_short, is_complete,
-              has_ended, gap_cause, is_gap_saved, has_unknown_order)
+              has_ended, gap_cause, is_gap_saved, has_unknown_order, lost_size)
   bool operator==(const CaptureHeader&) const = default;
 };
 

@@ -43,8 +43,10 @@ void CaptureTable::set_observer(CaptureObserver* observer) {
 
 CaptureSettings CaptureTable::make_settings() const {
   const AgentConfig& config = context_.config;
-  return {config.file_system, config.capture_file_system,  environment_.boot_id,
-          volume_id_,         config.spool.min_free_bytes, config.spool.detects_writers};
+  return {config.file_system,          config.capture_file_system,
+          environment_.boot_id,        volume_id_,
+          config.spool.min_free_bytes, config.spool.detects_writers,
+          context_.expendable_bytes};
 }
 
 void CaptureTable::process(TimePoint now) {
@@ -105,8 +107,8 @@ void CaptureTable::start_generation(const SourceCandidate& candidate, std::uint6
 // The text depends only on the header, so a later run continues the same upload.
 void CaptureTable::add_gap_record(Generation& generation) {
   const CaptureHeader& log = generation.get_header();
-  const std::string text =
-      fmt::format("{{\"size\":{},\"cause\":\"{}\"}}\n", log.stat.size, to_string(log.gap_cause));
+  const std::string text = fmt::format("{{\"size\":{},\"cause\":\"{}\"}}\n",
+                                       log.stat.size + log.lost_size, to_string(log.gap_cause));
   const std::string name =
       get_directory(log.name) + add_suffix(get_base_name(log.name), kGapSuffix);
   CaptureHeader header{.id = ~log.id,

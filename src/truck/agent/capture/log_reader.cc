@@ -17,6 +17,8 @@ constexpr std::uint64_t kMaxAppendSize = 16 * kMebibyte;
 // How many zeros a search for the end of a preallocated log reads: after a write, and at a poll.
 constexpr std::uint64_t kNearSearchSize = 16 * kKibibyte;
 constexpr std::uint64_t kFarSearchSize = 4 * kMebibyte;
+// How many bytes are compared between two polls of a log that is updated in place.
+constexpr std::uint64_t kScanBudget = 8 * kMebibyte;
 constexpr std::uint64_t kMaxSpaceMargin = 512 * kMebibyte;
 constexpr std::uint64_t kSpaceMarginDivisor = 20;  // Of the capacity.
 constexpr unsigned kWriteBackoffPollCount = 60;
@@ -71,6 +73,8 @@ LogReader::LogReader(GenerationState state, std::shared_ptr<GenerationFile> file
 void LogReader::read_log(const CaptureSettings& settings, const ReadRequest& request) {
   state_.released_file.reset();
   state_.error.reset();
+  spool_ = settings.spool;
+  is_overwritten_ = false;
   Expected<> result = is_new_ ? open_source(settings, request) : Expected<>();
   if (result && request.is_poll) result = find_path(*settings.spool, request.other_path);
   const bool was_captured = header_.captured_size == header_.stat.size;
@@ -85,7 +89,8 @@ void LogReader::read_log(const CaptureSettings& settings, const ReadRequest& req
     if (header_.gap_cause == GapCause::kNone) header_.gap_cause = GapCause::kTruncation;
     header_.is_complete = false;
     std::ignore = find_path(*settings.spool, request.other_path);
-    state_.released_file = state_.source;
+    // Outside the spool, the erased content would become the next version of the log.
+    if (state_.is_in_spool || !is_overwritten_) state_.released_file = state_.source;
     return detach_source();
   }
   if (!result) {
@@ -176,10 +181,16 @@ Expected<> LogReader::update_content(const CaptureSettings& settings, const Read
   }
   const auto size = find_written_size(stat.size - header_.start_offset, request.is_poll);
   HAUL_TRY(size);
-  return append_bytes(*size, *usable_bytes, /*is_limited=*/true);
+  if (is_modified) {
+    unscanned_size_ = header_.captured_size;
+    suspects_update_ |= *size == header_.stat.size;
+  }
+  HAUL_TRY(append_bytes(*size, *usable_bytes, /*is_limited=*/true));
+  return scan_for_updates(request.is_poll);
 }
 
 // Captures stop at twice the margin above min_free_space, and give their space back at the margin.
+// Expendable files count as free space while half of min_free_space is left for their deletion.
 Expected<std::uint64_t> LogReader::adapt_to_space(const CaptureSettings& settings,
                                                   bool may_capture) {
   if (!state_.capture && remaining_backoff_count_ == 0) {
@@ -193,13 +204,20 @@ Expected<std::uint64_t> LogReader::adapt_to_space(const CaptureSettings& setting
   if (!state_.capture || !space) return 0;
   const std::uint64_t margin =
       std::min(kMaxSpaceMargin, space->capacity_bytes / kSpaceMarginDivisor);
+  const std::uint64_t writable_bytes =
+      space->free_bytes - std::min(space->free_bytes, settings.min_free_bytes / 2);
+  const std::uint64_t available_bytes =
+      space->free_bytes + (writable_bytes > 0 ? settings.expendable_bytes : 0);
   const std::uint64_t spare_bytes =
-      space->free_bytes - std::min(space->free_bytes, settings.min_free_bytes);
-  if (header_.captured_size > 0 && (!may_capture || spare_bytes < margin)) {
+      available_bytes - std::min(available_bytes, settings.min_free_bytes);
+  // After a kill, only the capture would have the bytes of a log that has left the spool.
+  if (header_.captured_size > 0 && (!may_capture || spare_bytes < margin) &&
+      is_source_at(header_.path)) {
     HAUL_TRY(compare_all_bytes(0));
   }
   if (!may_capture || remaining_backoff_count_ > 0) return 0;
-  const std::uint64_t usable_bytes = spare_bytes - std::min(spare_bytes, 2 * margin);
+  const std::uint64_t usable_bytes =
+      std::min(writable_bytes, spare_bytes - std::min(spare_bytes, 2 * margin));
   const std::uint64_t uncaptured_size = header_.stat.size - header_.captured_size;
   if (uncaptured_size > usable_bytes) return 0;
   if (uncaptured_size > 0) HAUL_TRY(compare_all_bytes(header_.stat.size));
@@ -215,8 +233,26 @@ Expected<std::uint64_t> LogReader::find_written_size(std::uint64_t source_size, 
     is_preallocated_ = is_zero(bytes);
   }
   if (!is_preallocated_) return source_size;
-  std::uint64_t zero_count = 0;
-  for (std::uint64_t offset = size; zero_count < (searches_far ? kFarSearchSize : kNearSearchSize);
+  // An append is found at once, however many zeros precede it.
+  HAUL_TRY(search_zeros(std::max(size, source_size - std::min(source_size, kSampleSize)),
+                        source_size, kSampleSize));
+  const auto end_offset = search_zeros(std::max(size, nonzero_end_), source_size,
+                                       searches_far ? kFarSearchSize : kNearSearchSize);
+  HAUL_TRY(end_offset);
+  if (searches_far) {
+    const auto next_offset =
+        search_zeros(std::max(search_offset_, *end_offset), source_size, kFarSearchSize);
+    HAUL_TRY(next_offset);
+    search_offset_ = *next_offset < source_size ? *next_offset : 0;
+  }
+  return std::clamp(nonzero_end_, size, source_size);
+}
+
+Expected<std::uint64_t> LogReader::search_zeros(std::uint64_t offset, std::uint64_t source_size,
+                                                std::uint64_t max_zero_count) {
+  Buffer bytes;
+  for (std::uint64_t zero_count = 0; zero_count < max_zero_count && offset < source_size &&
+                                     nonzero_end_ <= header_.stat.size + kMaxAppendSize;
        offset += bytes.size()) {
     offset = source_.watch->find_data(header_.start_offset + offset) - header_.start_offset;
     if (offset >= source_size) break;
@@ -224,10 +260,54 @@ Expected<std::uint64_t> LogReader::find_written_size(std::uint64_t source_size, 
     HAUL_TRY(source_.read_bytes(offset, bytes));
     const std::size_t count = find_nonzero_end(bytes);
     zero_count = count > 0 ? 0 : zero_count + bytes.size();
-    if (count > 0) size = offset + count;
-    if (size > header_.stat.size + kMaxAppendSize) break;
+    if (count > 0) nonzero_end_ = std::max(nonzero_end_, offset + count);
   }
-  return size;
+  return offset;
+}
+
+// No notification has the offset of a write. A log that only seems to grow gets one chunk per poll.
+Expected<> LogReader::scan_for_updates(bool is_poll) {
+  if (is_poll) scan_budget_ = kScanBudget;
+  unscanned_size_ = std::min(unscanned_size_, header_.captured_size);
+  std::uint64_t size = suspects_update_ || header_.is_updated ? scan_budget_
+                       : is_poll                              ? kChunkSize
+                                                              : 0;
+  size = std::min(size, unscanned_size_);
+  const auto patch_chunk = [this](std::uint64_t offset, Bytes bytes) -> Expected<> {
+    if (!source_.watch->has_token()) HAUL_TRY(check_samples());
+    return patch_bytes(offset, bytes);
+  };
+  while (size > 0) {
+    if (scan_offset_ >= header_.captured_size) scan_offset_ = 0;
+    const std::uint64_t count = std::min(size, header_.captured_size - scan_offset_);
+    HAUL_TRY(visit_chunks(source_, scan_offset_, scan_offset_ + count, patch_chunk));
+    scan_offset_ += count;
+    size -= count;
+    scan_budget_ -= count;
+    unscanned_size_ -= count;
+  }
+  if (unscanned_size_ == 0) suspects_update_ = false;
+  return {};
+}
+
+// A program that erases a file starts with its first block, and leaves hardly a byte of it. A
+// writer that updates a header just before the rotation leaves most of them.
+Expected<> LogReader::check_overwrite() {
+  Buffer captured(std::min(kSampleSize, header_.captured_size));
+  Buffer current(captured.size());
+  if (captured.empty() || !state_.capture->read_bytes(0, captured)) return {};
+  HAUL_TRY(source_.read_bytes(0, current));
+  std::size_t equal_count = 0;
+  for (std::size_t index = 0; index < captured.size(); ++index)
+    equal_count += captured[index] == current[index] ? 1 : 0;
+  is_overwritten_ = equal_count <= captured.size() / 4 && !is_source_at(header_.name);
+  if (is_overwritten_) return make_truncation_error();
+  return {};
+}
+
+bool LogReader::is_source_at(const std::string& path) const {
+  const Expected<FileStat> stat = spool_->read_stat(path);
+  return stat && is_same_file(*stat, state_.version.stat);
 }
 
 Expected<> LogReader::append_bytes(std::uint64_t size, std::uint64_t usable_bytes,
@@ -276,6 +356,7 @@ Expected<> LogReader::check_samples() {
   const Buffer old_tail = tail_;
   HAUL_TRY(read_samples());
   if (head_ == old_head && tail_ == old_tail) return {};
+  HAUL_TRY(check_overwrite());
   const std::size_t end_size = std::min<std::uint64_t>(tail_.size(), header_.stat.size / 2);
   const Bytes end_bytes = Bytes(tail_).last(end_size);
   if (!source_.watch->has_token() &&
@@ -334,6 +415,7 @@ Expected<> LogReader::patch_bytes(std::uint64_t offset, Bytes bytes) {
   bytes = bytes.first(old_bytes.size());
   if (state_.capture->read_bytes(offset, old_bytes) && std::ranges::equal(bytes, old_bytes))
     return {};
+  HAUL_TRY(check_overwrite());
   begin_update();
   return state_.capture->write_bytes(offset, bytes);
 }
@@ -418,6 +500,7 @@ Expected<Comparison> LogReader::compare_file(const CaptureSettings& settings,
 Expected<> LogReader::attach_source(const Comparison& comparison, const std::string& path,
                                     bool is_original) {
   source_ = comparison.source;
+  nonzero_end_ = 0;
   if (comparison.kind == Comparison::Kind::kPartial) {
     header_.stat.size = header_.captured_size;
     header_.uncaptured_state = {};
@@ -443,6 +526,7 @@ void LogReader::end_generation() {
   if (header_.gap_cause == GapCause::kNone &&
       (!header_.is_complete || header_.captured_size < header_.stat.size))
     header_.gap_cause = get_interruption_cause();
+  header_.lost_size = header_.stat.size - header_.captured_size;
   header_.stat.size = header_.captured_size;
   header_.uncaptured_state = {};
   header_.source_stat.reset();

@@ -15,6 +15,7 @@ struct CaptureSettings {
   std::uint64_t volume_id = 0;  // Of the spool whose captures were loaded.
   std::uint64_t min_free_bytes = 0;
   bool detects_writers = true;
+  std::uint64_t expendable_bytes = 0;
 };
 
 struct ReadRequest {
@@ -91,6 +92,14 @@ class LogReader {
   // Returns the number of bytes that may still be captured.
   Expected<std::uint64_t> adapt_to_space(const CaptureSettings& settings, bool may_capture);
   Expected<std::uint64_t> find_written_size(std::uint64_t source_size, bool searches_far);
+  // Reads about `max_zero_count` zeros from `offset` on, and returns the offset after them.
+  Expected<std::uint64_t> search_zeros(std::uint64_t offset, std::uint64_t source_size,
+                                       std::uint64_t max_zero_count);
+  // Compares the next part of the capture with a source that has been modified.
+  Expected<> scan_for_updates(bool is_poll);
+  // Fails if the log has been rotated and its content replaced.
+  Expected<> check_overwrite();
+  [[nodiscard]] bool is_source_at(const std::string& path) const;
   Expected<> append_bytes(std::uint64_t size, std::uint64_t usable_bytes, bool is_limited);
   Expected<> check_samples();
   Expected<> read_samples();
@@ -106,11 +115,19 @@ class LogReader {
   CaptureHeader& header_ = state_.header;
   CaptureHeader stored_header_;
   std::shared_ptr<GenerationFile> file_;
+  std::shared_ptr<SpoolFileSystem> spool_;  // Of the last read_log().
   LogSource source_;
   Buffer head_;  // The first and the last bytes of the generation.
   Buffer tail_;
   bool is_new_ = false;  // No read_log() has succeeded.
   bool is_preallocated_ = false;
+  bool is_overwritten_ = false;           // check_overwrite() has failed in this job.
+  std::uint64_t nonzero_end_ = 0;         // Of the last nonzero byte that a search has found.
+  std::uint64_t search_offset_ = 0;       // Where the next poll searches the preallocated zeros.
+  std::uint64_t scan_offset_ = 0;         // Where scan_for_updates() continues; it wraps around.
+  std::uint64_t unscanned_size_ = 0;      // Not compared since the last modification.
+  std::uint64_t scan_budget_ = 0;         // In bytes, until the next poll.
+  bool suspects_update_ = false;          // Until `unscanned_size_` is 0.
   unsigned remaining_backoff_count_ = 0;  // Of polls after a failed write.
 };
 

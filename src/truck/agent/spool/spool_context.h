@@ -20,6 +20,8 @@ struct SpoolContext {
   // Both are false while a configuration that may protect some files is not in effect.
   bool may_save_files = true;  // Upload them, and then remove them.
   bool may_drop_files = true;  // Delete them unsaved.
+  // The size of the files that SpaceReclaimer can delete. It counts only when space is low.
+  std::uint64_t expendable_bytes = 0;
 };
 
 }  // namespace haul::agent

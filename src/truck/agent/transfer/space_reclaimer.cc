@@ -9,6 +9,8 @@ namespace haul::agent {
 namespace {
 
 constexpr std::size_t kMaxRemovalCount = 4096;
+// With more than this above min_free_space, captures need no room.
+constexpr std::uint64_t kAmpleSpace = 4 * kGibibyte;
 
 struct Measurement {
   std::string path;
@@ -40,6 +42,14 @@ void SpaceReclaimer::check_space() {
         is_measuring_ = false;
         space_ = space.value_or(SpoolSpace{});
         const std::uint64_t minimum = context_.config.spool.min_free_bytes;
+        context_.expendable_bytes = 0;
+        if (minimum > 0 && context_.may_drop_files &&
+            space_.free_bytes - std::min(space_.free_bytes, minimum) < kAmpleSpace) {
+          for (const auto& [key, file] : list_oldest_files()) {
+            if (file.transfer == nullptr || file.transfer->is_in_spool())
+              context_.expendable_bytes += file.stat.size;
+          }
+        }
         if (space && has_scanned_spool_ && space_.free_bytes < minimum) {
           measure_oldest_files(minimum - space_.free_bytes);
         }
