@@ -33,6 +33,7 @@ One file per design decision or [bug](#bugs), with its options, measurements and
 
 ## The truck
 
+- [Captures under overwrites and low space](capture-overwrites-and-space.md)
 - [An absent file system is no evidence](absent-volumes.md)
 - [One block per sync, for all followed logs](flash-wear.md)
 - [Capture a followed log, then upload the capture](log-capture.md)
@@ -170,6 +171,7 @@ those written during the work on 0.2.1 are in `tests/reproductions` of commits 9
 - [A conflicting local edit discarded the fleet's configuration](bugs/reload_drops_fleet_configuration.md)
 - [A copied directory had a reserve without blocks](bugs/sparse_copy_loses_reserve.md)
 - [A copy of the archive without its latest manifests was accepted](bugs/incomplete_archive_copy_is_accepted.md)
+- [A copy that is made during the upgrade does not continue its log](bugs/copytruncate_during_upgrade_leaves_partial_version.md)
 - [A corrected clock withheld a request](bugs/corrected_clock_withholds_request.md)
 - [A corrected server clock admits a delayed report](bugs/corrected_server_clock_admits_delayed_report.md)
 - [A corrected server clock hides the listings after a truck's snapshot](bugs/corrected_server_clock_hides_snapshot.md)
@@ -473,6 +475,7 @@ those written during the work on 0.2.1 are in `tests/reproductions` of commits 9
 - [An unmount during an export created a false archive](bugs/unmount_during_export_creates_false_archive.md)
 - [An unresponsive former directory delayed a move of the archive](bugs/hung_former_mount_blocks_move.md)
 - [An unwritable state prevented a rollback](bugs/read_only_state_blocks_rollback.md)
+- [An update in the middle of a large log is captured late](bugs/late_capture_of_updates.md)
 - [An updated header stopped a small backup](bugs/header_update_stalls_small_backup.md)
 - [An upload reopened below its committed offset](bugs/resume_below_committed_offset.md)
 - [An upload whose prefix was evicted resumed at offset 0](bugs/evicted_prefix_resumes_at_zero.md)
