@@ -219,6 +219,7 @@ those written during the work on 0.2.1 are in `tests/reproductions` of commits 9
 - [A hard link to a followed log was not uploaded](bugs/hard_link_of_followed_log_is_not_uploaded.md)
 - [A healthy server was drained after etcd's keys were deleted](bugs/emptied_etcd_drains_healthy_server.md)
 - [A host with another installation's marker blocked `list` on every server](bugs/reused_host_blocks_list_on_every_server.md)
+- [A kill and one damaged copy of the agent's state saved two files twice (open)](bugs/damaged_state_copy_repeats_files.md)
 - [A kill just after a truncation discarded the backup](bugs/kill_after_truncation_discards_backup.md)
 - [A kill left a growing deleted log partial, and sent its backup again](bugs/lagging_backup_is_sent_again.md)
 - [A killed agent loses the unsent bytes of a deleted log](bugs/killed_agent_loses_deleted_log.md)
@@ -602,6 +603,7 @@ those written during the work on 0.2.1 are in `tests/reproductions` of commits 9
 - [Time slices outlast a short overload](bugs/time_slices_outlast_short_overload.md)
 - [Tombstones that freed nothing exhausted the reserve](bugs/removals_without_copy_exhaust_reserve.md)
 - [Two names shared one object in a case-insensitive archive](bugs/case_insensitive_archive_shares_objects.md)
+- [Two of 600 agent seeds fail since captures (open)](bugs/agent_seeds_fail_after_captures.md)
 - [Two prefixes filled a disk, and neither upload could finish](bugs/restart_blocks_uploads_permanently.md)
 - [Two server crashes halved a metered truck's heartbeat rate](bugs/two_crashes_look_like_nat_timeout.md)
 - [Two server restarts halved a metered truck's heartbeat rate](bugs/two_restarts_delay_order_after_server_hang.md)
