@@ -1,5 +1,7 @@
 // The counterexamples of models/order.m, tombstone.m and growing.m, against the production code.
 // The numbers are those of journal/model-checking.md.
+#include <set>
+
 #include "tools/simulation/testing/cluster_fixture.h"
 
 namespace haul::simulation {
@@ -60,6 +62,17 @@ class VersionScheduleTest : public ClusterFixture {
     get_agent().get_checker().allow_forks();
   }
 
+  void rewrite_rotated_log(const Buffer& content) {
+    SimulatedSpool& spool = get_agent().get_spool();
+    const InodePtr rotated = spool.create_file("engine.log", Buffer(5000, 'a'));
+    ++rotated->writer_count;
+    cluster_.run_for(3s);
+    spool.move_file("engine.log", "engine.log.1");
+    spool.create_file("engine.log", Buffer(2000, 'b'));
+    cluster_.run_for(2s);
+    spool.write_file(*rotated, content);
+    spool.close_writer(rotated);
+  }
   InodePtr rotate_open_log_and_kill() {
     InodePtr inode = get_agent().get_spool().create_file("engine.log", Buffer(5000, 'a'));
     ++inode->writer_count;
@@ -158,18 +171,22 @@ TEST_F(VersionScheduleTest, SendFollowsTheFileOfAnAgent) {
 }
 
 // models/instances.m: the rotated log takes a new id, and thus a new ordinal, after its successor.
-TEST_F(VersionScheduleTest, RotatedLogIsRewrittenWhileItsSuccessorUploads) {
-  SimulatedSpool& spool = get_agent().get_spool();
-  const InodePtr rotated = spool.create_file("engine.log", Buffer(5000, 'a'));
-  ++rotated->writer_count;
-  cluster_.run_for(3s);
-  spool.move_file("engine.log", "engine.log.1");
-  spool.create_file("engine.log", Buffer(2000, 'b'));
-  cluster_.run_for(2s);
-  spool.write_file(*rotated, Buffer(6000, 'c'));
-  spool.close_writer(rotated);
+TEST_F(VersionScheduleTest, RotatedLogIsUpdatedWhileItsSuccessorUploads) {
+  Buffer content(4096, 'a');
+  content.resize(6000, 'c');
+  rewrite_rotated_log(content);
   ASSERT_TRUE(wait_for_uploads());
   EXPECT_THAT(get_agent().get_checker().get_keys(), testing::SizeIs(3));
+}
+
+// Its captured bytes complete their version, and the new content is an ordinary file.
+TEST_F(VersionScheduleTest, RotatedLogIsRewrittenWhileItsSuccessorUploads) {
+  rewrite_rotated_log(Buffer(6000, 'c'));
+  ASSERT_TRUE(wait_for_uploads());
+  std::multiset<std::string> names;
+  for (const auto& key : get_agent().get_checker().get_keys()) names.insert(key.name);
+  EXPECT_THAT(names,
+              testing::ElementsAre("engine.log", "engine.log", "engine.log.1", "engine.log.gap"));
 }
 
 // The rotation is the oldest unsynced change, so some of the power losses would undo it.

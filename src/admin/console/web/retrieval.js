@@ -129,7 +129,8 @@ export function createSpoolSection(truck, handleRequest) {
     const totalCount = spool.files.length + spool.omitted_file_count;
     return [
       spool.order_version < orderedVersion && createNotice("Waiting for the truck to send a new list.", ""),
-      spool.ordered === false && createNotice("The list is unordered: its agent has no session number, so a later list may exist.", ""),
+      spool.ordered === false
+        && createNotice("The list is unordered: its agent has no session number, so a later list may exist.", ""),
       spool.omitted_file_count > 0 && createNotice(`The list omits ${formatFileCount(spool.omitted_file_count)}. `
         + "A request by pattern and time finds those too.", "warning"),
       createTable(columns, files, describeEmptySearch(spool)),
