@@ -183,6 +183,9 @@ TEST_F(VersionScheduleTest, RotatedLogIsUpdatedWhileItsSuccessorUploads) {
 TEST_F(VersionScheduleTest, RotatedLogIsRewrittenWhileItsSuccessorUploads) {
   rewrite_rotated_log(Buffer(6000, 'c'));
   ASSERT_TRUE(wait_for_uploads());
+  EXPECT_TRUE(wait_for_completion(5000));
+  expect_latest_size(first_, 2000, "engine.log");
+  expect_latest_size(first_, 6000, "engine.log.1");
   std::multiset<std::string> names;
   for (const auto& key : get_agent().get_checker().get_keys()) names.insert(key.name);
   EXPECT_THAT(names,
