@@ -67,7 +67,8 @@ def test_servers_on_backups_wait_for_the_archive(testbed, server_count):
         assert run_get(tier.servers[0], "later").returncode == 75
         assert tier.start_send(removed_files).wait() == 75
     stub.intercept_request = lambda request: None
-    wait_for_readiness(tier)
+    # Servers are ready for agents before they have read the archive, while queries still wait.
+    wait_for_archive_check(tier)
     assert [upload["name"] for upload in list_uploads(tier.servers[0])] == ["later"]
     check_downloads(tier.servers[0], files)
 
