@@ -328,6 +328,7 @@ those written during the work on 0.2.1 are in `tests/reproductions` of commits 9
 - [A replica that started before its archive mount kept its copies](bugs/late_archive_mount_evicts_nothing.md)
 - [A request answered "no match" for a temporary file](bugs/request_ignores_temporary_file.md)
 - [A request answered "no match" for an unreadable directory](bugs/request_ignores_unreadable_directory.md)
+- [A request can select the generation that follows a truncation (open)](bugs/request_selects_next_generation.md)
 - [A request counted the next generation of a regrown log](bugs/request_reports_lost_log_as_saved.md)
 - [A request dropped an open recording](bugs/request_drops_open_recording.md)
 - [A request fails although a compressed copy of its log is saved](bugs/request_fails_despite_compressed_copy.md)
