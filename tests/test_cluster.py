@@ -136,6 +136,15 @@ def test_cluster_up_starts_a_single_server(testbed):
     assert result.returncode == 2 and "at least 3" in result.stderr
 
 
+def test_cluster_up_assigns_zones(testbed):
+    cluster = LocalCluster(testbed, 4, "--zones", 3)
+    zones = [server["zone"] for server in cluster.servers]
+    assert zones == ["zone-1", "zone-2", "zone-3", "zone-1"]
+    result = testbed.run_haul("cluster", "up", "--servers", 3, "--zones", 4,
+                              "--dir", testbed.make_path("small"))
+    assert result.returncode == 2 and "--zones 4 exceeds --servers 3" in result.stderr
+
+
 @pytest.mark.parametrize("address_name", ["listen", "metrics", "peer"])
 def test_cluster_up_reserves_the_ports_of_a_dead_server(testbed, monkeypatch, address_name):
     cluster = LocalCluster(testbed, 1)

@@ -128,6 +128,10 @@ void add_up_command(Command& parent) {
   command.add_option("--dir", directory.get(), "For credentials, data, logs and cluster.json")
       .set_value_name("DIR")
       .require();
+  command
+      .add_option("--zones", &options->zone_count,
+                  "Assign the servers to this many zones in turn (default: 3 from 9 servers on)")
+      .set_range(1, kMaxLocalServerCount);
   command.add_option("--threads", &options->thread_count, "Packet threads of each server")
       .set_range(1, 64);
   command.add_option("--advertise", &options->advertised_addresses,

@@ -22,7 +22,7 @@ namespace filesystem = std::filesystem;
 
 constexpr const char* kTruckName = "truck-1";
 constexpr const char* kMapFileName = "map.json";
-constexpr std::size_t kZoneCount = 3;
+constexpr std::size_t kDefaultZoneCount = 3;
 // Below Linux's ephemeral ports, so that no outgoing connection takes the port of a dead server.
 constexpr std::uint16_t kFirstPort = 10'000;
 constexpr std::uint16_t kPortCount = 10'000;
@@ -98,8 +98,9 @@ Expected<LocalServer> prepare_server(const Options& options, Layout& layout) {
   LocalServer server{.entry = {.name = fmt::format("server-{}", index + 1)},
                      .is_spare = index >= options.server_count};
   // Zones of very different sizes would load the servers unevenly.
-  if (options.server_count >= 3 * kZoneCount) {
-    server.entry.zone = fmt::format("zone-{}", index % kZoneCount + 1);
+  if (options.zone_count || options.server_count >= 3 * kDefaultZoneCount) {
+    server.entry.zone =
+        fmt::format("zone-{}", index % options.zone_count.value_or(kDefaultZoneCount) + 1);
   }
   for (SocketAddress* address : {&server.listen_address, &server.admin_address,
                                  &server.metrics_address, &server.entry.peer_address}) {
@@ -133,6 +134,12 @@ Expected<ClusterMap> build_map(const Layout& layout, std::optional<ClusterMap> p
                         "the existing cluster map has other servers ({}); use a new directory and "
                         "an empty etcd, or the same --servers",
                         previous->servers.size());
+    }
+    if (!std::ranges::equal(map.servers, previous->servers, {}, &cluster::ServerEntry::zone,
+                            &cluster::ServerEntry::zone)) {
+      return make_error(ErrorCause::kInvalidArgument,
+                        "the existing cluster map has other zones; use a new directory and an "
+                        "empty etcd, or the same --zones");
     }
     map.version = previous->version + 1;
   }
@@ -178,6 +185,10 @@ Expected<Layout> prepare_layout(const Options& options) {
   if (!options.advertised_addresses.empty() && options.advertised_addresses.size() != total_count) {
     return make_error(ErrorCause::kInvalidArgument, "--advertise has {} addresses for {} servers",
                       options.advertised_addresses.size(), total_count);
+  }
+  if (options.zone_count > options.server_count) {
+    return make_error(ErrorCause::kInvalidArgument, "--zones {} exceeds --servers {}",
+                      options.zone_count.value_or(0), options.server_count);
   }
   if (options.spare_count > 0 && options.etcd.endpoints.empty()) {
     return make_error(ErrorCause::kInvalidArgument, "--spare needs --etcd");

@@ -16,6 +16,7 @@ struct Options {
   std::filesystem::path directory;
   std::uint64_t server_count = 3;
   std::uint64_t spare_count = 0;  // Started, and left for `haul cluster add`.
+  std::optional<std::uint64_t> zone_count;
   std::uint64_t thread_count = 1;
   std::vector<SocketAddress> advertised_addresses;  // For the map, one per server; may be empty.
   cluster_runtime::EtcdConfig etcd;                 // Without endpoints, the map is a file.
