@@ -11,6 +11,7 @@ namespace {
 constexpr std::uint32_t kFormatVersion = 3;
 constexpr std::uint32_t kMinFormatVersion = 2;
 constexpr std::uint64_t kMinJournalCapacity = 256 * kKibibyte;
+constexpr std::size_t kSpareIndex = 2;
 // A frame is the SHA-256 of its payload, the payload's 64-bit size, the payload, and padding.
 constexpr std::size_t kFrameHeaderSize = sizeof(Sha256Digest) + sizeof(std::uint64_t);
 
@@ -109,19 +110,20 @@ Expected<JournalCopy> read_copy(File& file, const std::string& name) {
 Expected<AgentState> StateJournal::load_state() {
   AgentState state;
   bool has_file = false;
-  for (std::size_t index = 0; index < files_.size(); ++index) {
+  for (std::size_t index = 0; index <= kSpareIndex; ++index) {
     const auto file = file_system_.open_file(get_journal_name(index));
     if (!file) continue;
     has_file |= (*file)->get_size() != 0U;
     Expected<JournalCopy> copy = read_copy(**file, get_journal_name(index));
     HAUL_TRY(copy);
+    has_spare_ = index == kSpareIndex && copy->sequence >= std::max<std::uint64_t>(sequence_, 1);
     if (copy->sequence <= sequence_) continue;
     // The first snapshot overwrites the other copy, and a killed agent may not have synced this
     // one.
     std::ignore = (*file)->sync();
     state = std::move(copy->state);
     sequence_ = copy->sequence;
-    newest_index_ = index;
+    if (index != kSpareIndex) newest_index_ = index;
   }
   const std::optional<TruckState> format1_state = read_format1_state(file_system_);
   has_format1_files_ = format1_state.has_value();
@@ -138,10 +140,18 @@ Expected<> StateJournal::write_snapshot(const StateUpdate& state, std::uint64_t 
   capacity_ = 0;
   const Buffer frame = encode_frame(state);
   const std::uint64_t capacity = std::max(kMinJournalCapacity, 2 * frame.size());
+  // A full disk may have no space for it, and must not stop the writes.
+  if (!has_spare_) {
+    has_spare_ = file_system_.create_file(get_journal_name(kSpareIndex))
+                     .and_then([&](const auto& file) { return write_frame(*file, 0, frame); })
+                     .has_value();
+  }
   for (const std::size_t index : {1 - newest_index_, newest_index_}) {
     HAUL_TRY(overwrite_copy(index, frame, capacity));
     newest_index_ = index;
   }
+  has_spare_ = false;
+  std::ignore = file_system_.remove_file(get_journal_name(kSpareIndex));
   end_offset_ = frame.size();
   capacity_ = capacity;
   if (std::exchange(has_format1_files_, false)) remove_format1_state(file_system_);

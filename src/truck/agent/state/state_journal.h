@@ -9,7 +9,8 @@
 namespace haul::agent {
 
 // Keeps two copies, each a snapshot followed by updates. They are overwritten in place, so a full
-// disk does not stop the writes. Every method blocks; calls must not overlap.
+// disk does not stop the writes. A kill can tear that write, so an unsynced spare file holds the
+// snapshot meanwhile. Every method blocks; calls must not overlap.
 class StateJournal {
  public:
   // `file_system` must outlive the journal.
@@ -34,6 +35,7 @@ class StateJournal {
   std::uint64_t sequence_ = 0;
   std::uint64_t end_offset_ = 0;
   std::uint64_t capacity_ = 0;  // 0 before the first snapshot and after a failure.
+  bool has_spare_ = false;      // The spare file has every synced update.
   bool has_format1_files_ = false;
 };
 

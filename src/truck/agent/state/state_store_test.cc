@@ -5,9 +5,97 @@
 #include "tools/simulated_disk/simulated_disk.h"
 #include "truck/agent/state/file_ages.h"
 #include "truck/agent/state/instance_table.h"
+#include "truck/agent/state/state_journal.h"
 
 namespace haul::agent {
 namespace {
+
+// Its process is killed during a write, of which only the first block then takes effect.
+class InterruptedFileSystem final : public FileSystem {
+ public:
+  InterruptedFileSystem(FileSystem& base, int complete_write_count)
+      : base_(base), remaining_write_count_(complete_write_count) {}
+
+  Expected<std::shared_ptr<File>> create_file(const std::string& name) override {
+    HAUL_TRY(require_process());
+    return wrap_file(base_.create_file(name));
+  }
+  Expected<std::shared_ptr<File>> open_file(const std::string& name) override {
+    return wrap_file(base_.open_file(name));
+  }
+  Expected<> rename_file(const std::string& old_name, const std::string& new_name) override {
+    return require_process().and_then([&] { return base_.rename_file(old_name, new_name); });
+  }
+  Expected<> remove_file(const std::string& name) override {
+    return require_process().and_then([&] { return base_.remove_file(name); });
+  }
+  Expected<std::vector<std::string>> list_files() override { return base_.list_files(); }
+  Expected<> sync_directory() override { return base_.sync_directory(); }
+  Expected<DiskSpace> get_space() override { return base_.get_space(); }
+
+ private:
+  struct InterruptedFile final : File {
+    InterruptedFile(InterruptedFileSystem& owner, std::shared_ptr<File> file)
+        : file_system(owner), base(std::move(file)) {}
+
+    Expected<> read(std::uint64_t offset, MutableBytes output) override {
+      return base->read(offset, output);
+    }
+    Expected<> write(std::uint64_t offset, Bytes data) override {
+      HAUL_TRY(file_system.require_process());
+      if (--file_system.remaining_write_count_ < 0) data = data.first(kDiskBlockSize);
+      HAUL_TRY(base->write(offset, data));
+      return file_system.require_process();
+    }
+    Expected<> sync() override { return base->sync(); }
+    Expected<> punch_hole(std::uint64_t, std::uint64_t) override { return {}; }
+    Expected<std::uint64_t> get_size() override { return base->get_size(); }
+
+    InterruptedFileSystem& file_system;
+    std::shared_ptr<File> base;
+  };
+
+  Expected<std::shared_ptr<File>> wrap_file(const Expected<std::shared_ptr<File>>& file) {
+    HAUL_TRY(file);
+    return std::make_shared<InterruptedFile>(*this, *file);
+  }
+  [[nodiscard]] Expected<> require_process() const {
+    if (remaining_write_count_ < 0) return make_error(ErrorCause::kIo, "the process has died");
+    return {};
+  }
+
+  FileSystem& base_;
+  int remaining_write_count_;
+};
+
+// Returns false if the kill has interrupted the snapshot.
+bool write_snapshot_until_kill(FileSystem& base, std::uint64_t epoch, int complete_write_count) {
+  InterruptedFileSystem file_system(base, complete_write_count);
+  StateJournal journal(file_system);
+  EXPECT_TRUE(journal.load_state());
+  StateUpdate update{.records = {{1, std::string(20'000, static_cast<char>('a' + epoch))}}};
+  update.truck.epoch = epoch;
+  return journal.write_snapshot(update, epoch).has_value();
+}
+
+TEST(StateJournalTest, SurvivesTheLossOfOneFileAfterKillsDuringSnapshots) {
+  constexpr int kMaxWriteCount = 5;
+  for (const std::string name : {"journal.0", "journal.1", "journal.2"}) {
+    for (int first_count = 0; first_count <= kMaxWriteCount; ++first_count) {
+      for (int second_count = 0; second_count <= kMaxWriteCount; ++second_count) {
+        storage::SimulatedDisk disk(1);
+        FileSystem& file_system = disk.get_file_system();
+        std::uint64_t synced_epoch = 1;
+        ASSERT_TRUE(write_snapshot_until_kill(file_system, 1, kMaxWriteCount));
+        if (write_snapshot_until_kill(file_system, 2, first_count)) synced_epoch = 2;
+        if (write_snapshot_until_kill(file_system, 3, second_count)) synced_epoch = 3;
+        ASSERT_TRUE(file_system.create_file(name));
+        ASSERT_GE(StateJournal(file_system).load_state().value().truck.epoch, synced_epoch)
+            << name << " first_count=" << first_count << " second_count=" << second_count;
+      }
+    }
+  }
+}
 
 class StateStoreTest : public testing::Test {
  protected:
