@@ -205,8 +205,8 @@ void AgentChecker::check_deletion(const std::string& path, const SpoolInode& ino
     return;
   }
   const upload::Seal seal{inode.content.size(), compute_sha256(inode.content)};
-  bool is_saved = false;
-  bool is_latest = true;
+  std::map<std::string, bool> is_latest_by_name;  // Versions have an order only within a name.
+  std::set<std::string> saved_names;
   for (const auto& [key, attempt] : attempts_) {
     // On FAT, nothing tells a file from a later one with the same name, time and content.
     const auto is_same_file = [&](const FileInstance* instance) {
@@ -215,13 +215,17 @@ void AgentChecker::check_deletion(const std::string& path, const SpoolInode& ino
               instance->modification_times_ns.contains(inode.stat.modification_time_ns));
     };
     if (!attempt.seal || std::ranges::none_of(attempt.instances, is_same_file)) continue;
-    if (attempt.seal == seal || attempt.instances.size() == 1) is_latest = attempt.seal == seal;
-    if (attempt.seal == seal && attempt.is_complete) is_saved = true;
+    if (attempt.seal == seal || attempt.instances.size() == 1)
+      is_latest_by_name[key.second.name] = attempt.seal == seal;
+    if (attempt.seal == seal && attempt.is_complete) saved_names.insert(key.second.name);
     // The checker does not know the bytes of a capture that lacks an update.
     if (attempt.is_complete && inode.instance->is_updated && attempt.log_bytes.empty() &&
         attempt.seal->size > seal.size)
-      is_saved = is_latest = true;
+      is_latest_by_name[*saved_names.insert(key.second.name).first] = true;
   }
+  bool is_saved = !saved_names.empty();
+  bool is_latest = std::ranges::any_of(
+      saved_names, [&](const std::string& name) { return is_latest_by_name.at(name); });
   // A copy may lack the last bytes of its log, and a power loss divides a log into two versions.
   if (is_log(*inode.instance) && !inode.content.empty() &&
       has_saved_bytes(*inode.instance, inode.content))
