@@ -48,5 +48,25 @@ TEST_F(CaptureScheduleTest, FileOfAFailedCaptureIsRemovedWithItsGeneration) {
   expect_latest_size(first_, 2000, "engine.log");
 }
 
+class UnwatchedSpoolTest : public ClusterFixture {
+ protected:
+  UnwatchedSpoolTest()
+      : ClusterFixture(
+            {.agents = {{.lost_notification_probability = 1}}, .shares_first_truck = true}) {}
+};
+
+TEST_F(UnwatchedSpoolTest, NewLogIsCapturedBeforeItsDeletion) {
+  SimulatedSpool& spool = get_agent().get_spool();
+  cluster_.run_for(1s);
+  for (const std::size_t size : {2000U, 3000U}) {
+    spool.create_file("engine.log", Buffer(size, static_cast<std::uint8_t>(size)));
+    cluster_.run_for(750ms);
+    spool.delete_file("engine.log");
+  }
+  ASSERT_TRUE(wait_for_uploads()) << get_agent().describe_state();
+  expect_latest_size(first_, 3000, "engine.log");
+  EXPECT_EQ(get_agent().get_checker().get_keys().size(), 2U);
+}
+
 }  // namespace
 }  // namespace haul::simulation

@@ -15,7 +15,8 @@ SimulatedAgent::SimulatedAgent(World& world, TruckConfig config, const AgentShap
     : world_(world),
       shape_(shape),
       random_(world.draw_seed()),
-      spool_(std::make_shared<SimulatedSpool>(world, shape.is_fat)),
+      spool_(std::make_shared<SimulatedSpool>(
+          world, shape.is_fat, /*is_watched=*/shape.lost_notification_probability == 0)),
       checker_(world, *spool_, config.name),
       state_disk_(world.draw_seed()),
       host_(world, std::move(config)) {

@@ -12,6 +12,7 @@ struct AgentShape {
   Duration settle_time = 250ms;
   Duration log_settle_time = 3s;  // The agent follows *.log.
   Duration max_job_delay = 2ms;   // Before a job on the spool runs, and again before it completes.
+  // As on a network file system. Unless it is 0, the spool says that it has no watches.
   double lost_notification_probability = 0;
 };
 

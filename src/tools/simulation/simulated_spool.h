@@ -54,8 +54,8 @@ struct SpoolObserver {
 class SimulatedSpool final : public agent::SpoolFileSystem {
  public:
   // On FAT, timestamps count in 2 s, and inode numbers change with each power loss.
-  SimulatedSpool(World& world, bool is_fat)
-      : world_(world), is_fat_(is_fat), random_(world.draw_seed()) {}
+  SimulatedSpool(World& world, bool is_fat, bool is_watched)
+      : world_(world), is_fat_(is_fat), is_watched_(is_watched), random_(world.draw_seed()) {}
 
   SpoolObserver& get_observer() { return observer_; }
   [[nodiscard]] Duration get_system_time() const;
@@ -93,6 +93,7 @@ class SimulatedSpool final : public agent::SpoolFileSystem {
 
   Expected<std::vector<agent::DirectoryEntry>> list_directory(
       const std::string& directory) override;
+  bool watch_directory(const std::string& /*directory*/) override { return is_watched_; }
   Expected<agent::VolumeIdentity> read_volume(const std::string& directory) override;
   Expected<upload::FileStat> read_stat(const std::string& path) override;
   Expected<std::shared_ptr<agent::SpoolFile>> open_file(const std::string& path) override;
@@ -124,6 +125,7 @@ class SimulatedSpool final : public agent::SpoolFileSystem {
 
   World& world_;
   bool is_fat_;
+  bool is_watched_;
   bool is_removal_denied_ = false;
   bool is_mounted_ = true;
   std::uint64_t free_bytes_ = kDefaultFreeBytes;

@@ -79,6 +79,8 @@ class SpoolFileSystem {
  public:
   virtual ~SpoolFileSystem() = default;
   virtual Expected<std::vector<DirectoryEntry>> list_directory(const std::string& directory) = 0;
+  // Returns true if Agent::handle_change() will learn of every later change of its entries.
+  virtual bool watch_directory(const std::string& directory) = 0;
   virtual Expected<VolumeIdentity> read_volume(const std::string& directory) = 0;
   // For these two, anything but a regular file is missing.
   virtual Expected<FileStat> read_stat(const std::string& path) = 0;

@@ -1,6 +1,11 @@
 #include "truck/agent/io/inotify.h"
 
+#include <linux/magic.h>
 #include <spdlog/spdlog.h>
+#include <sys/vfs.h>
+
+#include <algorithm>
+#include <array>
 
 #include "truck/agent/io/descriptor_path.h"
 
@@ -10,6 +15,16 @@ namespace {
 // Without IN_MODIFY: a file that is open for writing has its own watch, or is not ready.
 constexpr std::uint32_t kDirectoryEvents =
     IN_CREATE | IN_CLOSE_WRITE | IN_ATTRIB | IN_MOVED_FROM | IN_MOVED_TO | IN_DELETE;
+
+// The kernel reports no write of another host, or of the program that serves a FUSE mount.
+bool has_remote_writers(const FileDescriptor& directory) {
+  constexpr auto kTypes =
+      std::to_array<std::uint32_t>({NFS_SUPER_MAGIC, CIFS_SUPER_MAGIC, SMB2_SUPER_MAGIC, V9FS_MAGIC,
+                                    FUSE_SUPER_MAGIC, CEPH_SUPER_MAGIC});
+  struct statfs status {};
+  return ::fstatfs(directory.get(), &status) == 0 &&
+         std::ranges::count(kTypes, static_cast<std::uint32_t>(status.f_type)) > 0;
+}
 
 }  // namespace
 
@@ -25,19 +40,20 @@ bool read_inotify_events(const FileDescriptor& inotify,
   return size > 0;
 }
 
-void DirectoryWatcher::watch_directory(const FileDescriptor& descriptor,
+bool DirectoryWatcher::watch_directory(const FileDescriptor& descriptor,
                                        const std::string& directory) {
   const int watch = ::inotify_add_watch(
       inotify_.get(), get_descriptor_path(descriptor.get()).c_str(), kDirectoryEvents);
+  const bool is_complete = watch >= 0 && !has_remote_writers(descriptor);
   const std::scoped_lock lock(mutex_);
   if (watch >= 0) {
     directories_[watch] = directory;
   } else if (!std::exchange(has_warned_, true)) {
     spdlog::warn(
-        "cannot watch the spool directory {:?}, so only rescans find its files; raise the "
-        "fs.inotify limits",
+        "cannot watch the spool directory {:?}, so it is polled; raise the fs.inotify limits",
         directory);
   }
+  return is_complete;
 }
 
 SpoolChanges DirectoryWatcher::read_changes() {

@@ -24,8 +24,8 @@ struct SpoolChanges {
 // Thread-safe.
 class DirectoryWatcher {
  public:
-  // Warns once if the kernel refuses.
-  void watch_directory(const FileDescriptor& descriptor, const std::string& directory);
+  // Returns false, and warns once, if the kernel refuses. Also false if it cannot see every writer.
+  bool watch_directory(const FileDescriptor& descriptor, const std::string& directory);
   // Readable while there are changes; negative if inotify is unavailable.
   [[nodiscard]] int get_descriptor() const { return inotify_.get(); }
   SpoolChanges read_changes();

@@ -13,10 +13,10 @@
 #include <fstream>
 
 #include "base/file.h"
+#include "base/time.h"
 #include "truck/agent/core/spool_path.h"
 #include "truck/agent/io/descriptor_path.h"
 #include "truck/agent/io/volume_identity.h"
-#include "truck/agent/state/quarantine.h"
 #include "truck/source/posix_file.h"
 
 namespace haul::agent {
@@ -95,10 +95,6 @@ class PosixSpool final : public SpoolFileSystem {
   Expected<std::vector<DirectoryEntry>> list_directory(const std::string& directory) override {
     const Expected<FileDescriptor> descriptor = open_directory(directory);
     HAUL_TRY(descriptor);
-    // The watch precedes the listing, so that no file falls between them.
-    if (!directory.ends_with(fmt::format("{}/", kQuarantineDirectoryName))) {
-      options_.watcher->watch_directory(*descriptor, directory);
-    }
     const std::unique_ptr<DIR, int (*)(DIR*)> stream(::fdopendir(::dup(descriptor->get())),
                                                      ::closedir);
     std::vector<DirectoryEntry> entries;
@@ -116,6 +112,11 @@ class PosixSpool final : public SpoolFileSystem {
     }
     if (errno != 0) return make_file_error("read the directory", options_.directory / directory);
     return entries;
+  }
+
+  bool watch_directory(const std::string& directory) override {
+    const Expected<FileDescriptor> descriptor = open_directory(directory);
+    return descriptor && options_.watcher->watch_directory(*descriptor, directory);
   }
 
   Expected<VolumeIdentity> read_volume(const std::string& directory) override {

@@ -9,13 +9,13 @@ namespace haul::agent {
 
 struct PosixSpoolOptions {
   std::filesystem::path directory;
-  std::filesystem::path saved_directory;      // If empty, saved files are deleted.
-  std::shared_ptr<DirectoryWatcher> watcher;  // Watches each directory that is listed.
+  std::filesystem::path saved_directory;  // If empty, saved files are deleted.
+  std::shared_ptr<DirectoryWatcher> watcher;
   DescriptorCloser close_descriptor;
 };
 
 std::shared_ptr<SpoolFileSystem> make_posix_spool(PosixSpoolOptions options);
-// It cannot list directories, and closes a file in the thread that releases it.
+// It cannot watch directories, and closes a file in the thread that releases it.
 std::shared_ptr<SpoolFileSystem> make_unwatched_spool(const std::filesystem::path& directory);
 
 // Blocks. Makes a durable copy of `file`, with its modification time, at `path` of the spool.

@@ -39,7 +39,10 @@ bool ScanResult::has_covered(const std::string& path) const {
 }
 
 Scanner::Scanner(SpoolContext& context, ScanObserver& observer)
-    : context_(context), observer_(observer), jobs_(context.jobs.make_unlimited_executor()) {}
+    : context_(context),
+      observer_(observer),
+      poller_(context, std::bind_front(&Scanner::handle_change, this)),
+      jobs_(context.jobs.make_unlimited_executor()) {}
 
 bool is_excluded(const IgnoreList& ignore_list, const std::string& path, bool is_directory) {
   for (std::string parent = get_directory(path); !parent.empty();
@@ -90,6 +93,7 @@ void Scanner::request_listing(const std::string& directory) {
 
 void Scanner::process(TimePoint now) {
   detect_stalls(now);
+  poller_.process(now);
   if (volume_change_count_ != context_.volumes.get_change_count()) request_scan();
   if (scan_ && unscanned_directories_.empty()) {
     for (const std::string& directory : stalled_directories_) {
@@ -117,7 +121,7 @@ TimePoint Scanner::get_next_deadline() const {
       (!waiting_directories_.empty() && active_directories_.size() < kMaxActiveDirectoryCount)) {
     return {};
   }
-  TimePoint deadline = scan_ ? kNever : next_scan_time_;
+  TimePoint deadline = std::min(scan_ ? kNever : next_scan_time_, poller_.get_next_deadline());
   for (const std::string& directory : active_directories_) {
     deadline =
         std::min(deadline, directories_.at(directory).job_start_time.value() + kStallTimeout);
@@ -171,8 +175,11 @@ Expected<Scanner::Listing> Scanner::read_listing(SpoolFileSystem& file_system,
                                                  const std::string& directory) {
   const Expected<VolumeIdentity> volume = file_system.read_volume(directory);
   HAUL_TRY(volume);
+  // The watch precedes the listing, so that no file falls between them.
+  const bool is_watched = file_system.watch_directory(directory);
   return file_system.list_directory(directory).map([&](std::vector<DirectoryEntry> entries) {
-    return Listing{std::move(entries), *volume, file_system.read_volume(directory) != *volume};
+    return Listing{std::move(entries), *volume, is_watched,
+                   file_system.read_volume(directory) != *volume};
   });
 }
 
@@ -193,6 +200,8 @@ void Scanner::handle_listing(const std::string& directory, Expected<Listing> lis
   }
   context_.volumes.handle_reading(directory, listing->volume);
   observer_.handle_directory(directory, /*is_changed=*/false);
+  listing->is_watched ? poller_.remove_directory(directory)
+                      : poller_.add_directory(directory, listing->volume.id, listing->entries);
   std::vector<std::string>& names = directories_.at(directory).listed_names;
   names.clear();
   bool has_quarantine = false;

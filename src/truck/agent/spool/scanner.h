@@ -1,6 +1,7 @@
-// Finds the files of the spool, by notifications and by periodic scans.
+// Finds the files of the spool, by notifications or polls, and by periodic scans.
 #pragma once
 
+#include "truck/agent/spool/directory_poller.h"
 #include "truck/agent/spool/spool_context.h"
 
 namespace haul::agent {
@@ -65,6 +66,7 @@ class Scanner final : public Task {
   struct Listing {
     std::vector<DirectoryEntry> entries;
     VolumeIdentity volume;
+    bool is_watched = false;
     bool is_remounted = false;  // During the listing, so `entries` may be of another volume.
   };
 
@@ -81,6 +83,7 @@ class Scanner final : public Task {
 
   SpoolContext& context_;
   ScanObserver& observer_;
+  DirectoryPoller poller_;
   Directories directories_;  // That have work or a job.
   // Of those without a job; changes come before the scan.
   std::set<std::pair<bool, std::string>> waiting_directories_;

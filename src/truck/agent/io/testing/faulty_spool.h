@@ -24,6 +24,9 @@ class FaultySpool final : public SpoolFileSystem {
     if (directory != faults->unreadable_directory) return base_->list_directory(directory);
     return make_error(ErrorCause::kPermissionDenied, "cannot list {}", directory);
   }
+  bool watch_directory(const std::string& directory) override {
+    return base_->watch_directory(directory);
+  }
   Expected<VolumeIdentity> read_volume(const std::string& directory) override {
     return base_->read_volume(directory);
   }
