@@ -14,7 +14,7 @@ build:
 
 build-tests:
 	scripts/install_packages.sh test
-	scripts/install_minio.sh
+	scripts/install_object_stores.sh
 	cmake --preset release
 	cmake --build build/release --parallel $(JOBS)
 

@@ -8,7 +8,7 @@ from typing import Any
 import pytest
 
 from harness import Testbed
-from harness.export_targets import DirectoryTarget, S3Target
+from harness.export_targets import DirectoryTarget, S3Target, SeaweedTarget
 from harness.namespaces import (Namespace, enter_namespace, find_missing_kernel_mptcp,
                                 find_missing_namespace_support, mount_private_tmpfs)
 
@@ -77,7 +77,9 @@ def s3(testbed: Testbed) -> S3Target:
     return S3Target(testbed)
 
 
-@pytest.fixture(params=["directory", "s3"])
+@pytest.fixture(params=["directory", "s3", "seaweedfs"])
 def target(request: pytest.FixtureRequest, testbed: Testbed) -> S3Target | DirectoryTarget:
     """Runs the test once with each kind of export target."""
-    return S3Target(testbed) if request.param == "s3" else DirectoryTarget(testbed)
+    if request.param == "directory":
+        return DirectoryTarget(testbed)
+    return S3Target(testbed) if request.param == "s3" else SeaweedTarget(testbed)

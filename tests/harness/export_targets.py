@@ -28,8 +28,12 @@ PREFIX = "fleet 1+2/"
 INTERNAL_PREFIX = ".haul/"
 
 
+def find_program(name: str) -> str | None:
+    return shutil.which(name) or shutil.which(name, path=REPOSITORY_ROOT / "build/tools/bin")
+
+
 def find_minio() -> str | None:
-    return shutil.which("minio") or shutil.which("minio", path=REPOSITORY_ROOT / "build/tools/bin")
+    return find_program("minio")
 
 
 class S3Target:
@@ -106,6 +110,28 @@ class S3Target:
         except (botocore.exceptions.BotoCoreError, botocore.exceptions.ClientError):
             return False
         return True
+
+
+class SeaweedTarget(S3Target):
+    """SeaweedFS, whose listings and errors differ from MinIO's. It starts only once."""
+
+    def start(self) -> None:
+        program = find_program("weed")
+        assert program, "weed is not on PATH; conda-forge has it as seaweedfs"
+        self.data_directory.mkdir()
+        host, port = self.address.split(":")
+        ports = [f"-{name}={reserve_port()}" for name in (
+            "master.port", "master.port.grpc", "volume.port", "volume.port.grpc", "filer.port",
+            "filer.port.grpc", "s3.port.grpc")]
+        self.process = self.testbed.start_process(
+            "seaweedfs", [program, "server", "-s3", f"-dir={self.data_directory}", f"-ip={host}",
+                          f"-s3.port={port}", "-s3.port.iceberg=0", "-master.telemetry=false",
+                          "-master.electionTimeout=1s", "-master.volumeSizeLimitMB=256",
+                          "-volume.max=100", "-volume.minFreeSpace=0", "-volume.preStopSeconds=0",
+                          *ports],
+            env=os.environ | {"AWS_ACCESS_KEY_ID": ACCESS_KEY_ID,
+                              "AWS_SECRET_ACCESS_KEY": SECRET_ACCESS_KEY})
+        self.process.wait_while_running(self._is_ready, "the S3 API")
 
 
 class DirectoryTarget:

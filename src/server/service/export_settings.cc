@@ -2,35 +2,24 @@
 
 #include <absl/strings/ascii.h>
 #include <absl/strings/match.h>
-#include <absl/strings/strip.h>
 
-#include <algorithm>
-
-#include "base/file.h"
 #include "server/exporter/core/keys.h"
 #include "server/exporter/io/credential_sources.h"
 
 namespace haul::server {
 namespace {
 
-constexpr std::size_t kMaxSecretFileSize = 16 * kKibibyte;
-
-// Reads `key`, or the content of the file that `key`_file names. Messages never quote the value.
-void read_secret(config::Table table, const std::string& key, std::string& value) {
+// Reads `key` or `key`_file, and returns its current value. Messages never quote the value.
+std::string read_secret(config::Table table, const std::string& key, exporter::Secret& secret) {
   const std::string file_key = key + "_file";
-  std::filesystem::path path;
-  table.read(key, value);
-  table.read(file_key, path);
-  if (!path.empty()) {
-    if (!value.empty()) return table.report_error(file_key, "cannot be combined with " + key);
-    const auto text = read_file(path, kMaxSecretFileSize);
-    if (!text) return table.report_error(file_key, text.error().message);
-    value = std::string(absl::StripPrefix(*text, "\uFEFF"));
+  table.read(key, secret.value);
+  table.read(file_key, secret.path);
+  if (!secret.path.empty() && !secret.value.empty()) {
+    table.report_error(file_key, "cannot be combined with " + key);
   }
-  absl::StripAsciiWhitespace(&value);
-  if (!std::ranges::all_of(value, absl::ascii_isgraph)) {
-    table.report_error(path.empty() ? key : file_key, "expected one word of printable ASCII");
-  }
+  const Expected<std::string> value = exporter::load_secret(secret);
+  if (!value) table.report_error(secret.path.empty() ? key : file_key, value.error().message);
+  return value.value_or("");
 }
 
 void read_url(config::Table table, std::string_view key, std::string& url) {
@@ -63,15 +52,16 @@ exporter::CredentialSource read_environment_credentials(config::Table table,
 }
 
 exporter::CredentialSource read_credential_source(config::Table table) {
-  exporter::S3Credentials keys;
+  exporter::CredentialSecrets secrets;
   exporter::CredentialsFile file;
   exporter::CredentialProcess process;
   if (const std::string profile = get_environment_value("AWS_PROFILE"); !profile.empty()) {
     file.profile = profile;
   }
-  read_secret(table, "access_key_id", keys.access_key_id);
-  read_secret(table, "secret_access_key", keys.secret_access_key);
-  read_secret(table, "session_token", keys.session_token);
+  const exporter::S3Credentials keys{
+      read_secret(table, "access_key_id", secrets.access_key_id),
+      read_secret(table, "secret_access_key", secrets.secret_access_key),
+      read_secret(table, "session_token", secrets.session_token)};
   table.read("credentials_file", file.path);
   table.read("profile", file.profile);
   table.read("credential_process", process.command);
@@ -87,7 +77,11 @@ exporter::CredentialSource read_credential_source(config::Table table) {
   if (keys.access_key_id.empty()) table.report_error("access_key_id", "a value is required");
   if (keys.secret_access_key.empty())
     table.report_error("secret_access_key", "a value is required");
-  return keys;
+  if (secrets.access_key_id.path.empty() && secrets.secret_access_key.path.empty() &&
+      secrets.session_token.path.empty()) {
+    return keys;
+  }
+  return secrets;
 }
 
 void read_s3_config(config::Table table, exporter::S3Config& s3) {

@@ -87,6 +87,9 @@ class EtcdClient::Connection {
  public:
   explicit Connection(EtcdConfig config) : config_(std::move(config)) {
     HAUL_CHECK(handle_ && !config_.endpoints.empty());
+    for (std::string& endpoint : config_.endpoints) {
+      while (endpoint.ends_with('/')) endpoint.pop_back();
+    }
     set_option(CURLOPT_NOSIGNAL, 1L);
     set_option(CURLOPT_PROTOCOLS_STR, "http,https");
     set_option(CURLOPT_PROXY, "");

@@ -20,6 +20,22 @@ struct S3Credentials {
   bool operator==(const S3Credentials&) const = default;
 };
 
+// A value of the configuration, or the file that holds it, which may be replaced at any time.
+struct Secret {
+  std::string value;
+  std::filesystem::path path;
+
+  bool operator==(const Secret&) const = default;
+};
+
+struct CredentialSecrets {
+  Secret access_key_id;
+  Secret secret_access_key;
+  Secret session_token;
+
+  bool operator==(const CredentialSecrets&) const = default;
+};
+
 // A file in the format of ~/.aws/credentials.
 struct CredentialsFile {
   std::filesystem::path path;
@@ -35,7 +51,8 @@ struct CredentialProcess {
   bool operator==(const CredentialProcess&) const = default;
 };
 
-using CredentialSource = std::variant<S3Credentials, CredentialsFile, CredentialProcess>;
+using CredentialSource =
+    std::variant<S3Credentials, CredentialSecrets, CredentialsFile, CredentialProcess>;
 
 struct S3Config {
   std::string endpoint;  // Scheme and host, such as https://s3.eu-west-1.amazonaws.com.
@@ -50,7 +67,7 @@ struct S3Config {
 
 struct WebhookConfig {
   std::string url;
-  std::string bearer_token;  // Optional.
+  Secret bearer_token;  // Optional.
   std::filesystem::path ca_file;
   Duration timeout = 60s;
 

@@ -13,6 +13,8 @@ constexpr unsigned kMultipartTryCount = 10;
 // A timeout has already taken longer than all delays together.
 constexpr unsigned kTimeoutWeight = 3;
 constexpr ExponentialBackoff kRequestBackoff{.first_delay = 50ms, .max_delay = 10s};
+// A store that throttles needs seconds to add capacity.
+constexpr ExponentialBackoff kThrottlingBackoff{.first_delay = 500ms, .max_delay = 20s};
 
 }  // namespace
 
@@ -29,9 +31,11 @@ void RetryingTarget::send_request(std::function<void(Callback<Value>)> request,
       return callback(std::move(result));
     }
     ++retry_count_;
+    const ExponentialBackoff& backoff =
+        result.error().cause == ErrorCause::kOverloaded ? kThrottlingBackoff : kRequestBackoff;
     const double jitter = (1 + random_.draw_fraction()) / 2;
     new_retries_.emplace_back(
-        from_seconds(jitter * to_seconds(kRequestBackoff.get_delay(failure_count - 1))),
+        from_seconds(jitter * to_seconds(backoff.get_delay(failure_count - 1))),
         [=, this] { send_request(next_try, callback, max_try_count, failure_count); });
   });
 }

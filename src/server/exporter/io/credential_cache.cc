@@ -47,7 +47,9 @@ void CredentialCache::finish_loading(const Expected<LoadedCredentials>& loaded) 
   } else if (loaded) {
     cached_ = loaded->credentials;
     expiry_time_ = kNever;
-    if (!std::holds_alternative<CredentialsFile>(source_)) refresh_time_ = kNever;
+    if (std::holds_alternative<S3Credentials>(source_) ||
+        std::holds_alternative<CredentialProcess>(source_))
+      refresh_time_ = kNever;
   } else if (load_time_ >= expiry_time_) {
     cached_ = make_unexpected(loaded.error());
     expiry_time_ = load_time_ + kMinLoadInterval;

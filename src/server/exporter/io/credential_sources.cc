@@ -15,6 +15,7 @@ namespace haul::exporter {
 namespace {
 
 constexpr std::size_t kMaxCredentialsSize = kMebibyte;
+constexpr std::size_t kMaxSecretFileSize = 16 * kKibibyte;
 
 Expected<LoadedCredentials> parse_credentials_file(const std::string& text,
                                                    const std::string& profile) {
@@ -63,6 +64,16 @@ Expected<LoadedCredentials> parse_process_output(const std::string& text) {
   return loaded;
 }
 
+Expected<LoadedCredentials> load_secrets(const CredentialSecrets& secrets) {
+  const Expected<std::string> access_key_id = load_secret(secrets.access_key_id);
+  const Expected<std::string> secret_access_key = load_secret(secrets.secret_access_key);
+  const Expected<std::string> session_token = load_secret(secrets.session_token);
+  HAUL_TRY(access_key_id);
+  HAUL_TRY(secret_access_key);
+  HAUL_TRY(session_token);
+  return LoadedCredentials{{*access_key_id, *secret_access_key, *session_token}};
+}
+
 Expected<LoadedCredentials> check_loaded(const Expected<LoadedCredentials>& loaded,
                                          const std::string& source_name) {
   const Expected<> result = loaded.and_then(
@@ -73,6 +84,15 @@ Expected<LoadedCredentials> check_loaded(const Expected<LoadedCredentials>& load
 }
 
 }  // namespace
+
+Expected<std::string> load_secret(const Secret& secret) {
+  const Expected<std::string> text =
+      secret.path.empty() ? secret.value : read_file(secret.path, kMaxSecretFileSize);
+  HAUL_TRY(text);
+  std::string value(absl::StripAsciiWhitespace(absl::StripPrefix(*text, "\uFEFF")));
+  if (std::ranges::all_of(value, absl::ascii_isgraph)) return value;
+  return make_error(ErrorCause::kInvalidArgument, "expected one word of printable ASCII");
+}
 
 Expected<> validate_credentials(const S3Credentials& credentials) {
   if (credentials.access_key_id.empty() || credentials.secret_access_key.empty()) {
@@ -89,6 +109,9 @@ Expected<> validate_credentials(const S3Credentials& credentials) {
 }
 
 Expected<LoadedCredentials> load_credentials(const CredentialSource& source, Duration timeout) {
+  if (const auto* secrets = std::get_if<CredentialSecrets>(&source)) {
+    return check_loaded(load_secrets(*secrets), "the `_file` settings of [export.s3]");
+  }
   if (const auto* file = std::get_if<CredentialsFile>(&source)) {
     const auto parse = [&](const std::string& text) {
       return parse_credentials_file(text, file->profile);

@@ -11,6 +11,9 @@ struct LoadedCredentials {
   std::optional<Duration> lifetime;  // Until they expire, if that is known.
 };
 
+// Blocks if `secret` has a file. Fails unless it is one word of printable ASCII.
+Expected<std::string> load_secret(const Secret& secret);
+
 // Blocks; a process is killed after `timeout`.
 Expected<LoadedCredentials> load_credentials(const CredentialSource& source,
                                              Duration timeout = 30s);

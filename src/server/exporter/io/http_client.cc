@@ -1,7 +1,10 @@
 #include "server/exporter/io/http_client.h"
 
+#include <deque>
+
 #include "os/runtime/worker_pool.h"
 #include "server/exporter/io/http_transfer.h"
+#include "server/exporter/io/upload_window.h"
 
 namespace haul::exporter {
 
@@ -39,15 +42,24 @@ class HttpClient::TransferThread final : private Task {
     Buffer body;
     body.reserve(request.expected_response_size);
     loop_.post([this, request_id, request = std::move(request), body = std::move(body)]() mutable {
-      auto transfer = std::make_unique<HttpTransfer>(std::move(request), std::move(body));
-      CURL* const handle = transfer->get_handle();
-      transfers_[handle] = {request_id, std::move(transfer)};
-      HAUL_CHECK(curl_multi_add_handle(multi_, handle) == CURLM_OK);
+      WaitingRequest waiting{request_id, std::move(request), std::move(body)};
+      if (!UploadWindow::is_exempt(waiting.request.get_body_size())) {
+        return waiting_requests_.push_back(std::move(waiting));
+      }
+      add_transfer(std::move(waiting), runtime::read_clock());
     });
   }
 
  private:
   static constexpr long kMaxConnectionCount = 512;
+
+  static constexpr Duration kWindowCheckInterval = 500ms;
+
+  struct WaitingRequest {
+    std::uint64_t request_id = 0;
+    HttpRequest request;
+    Buffer response_body;
+  };
 
   struct RunningTransfer {
     std::uint64_t request_id = 0;
@@ -78,7 +90,24 @@ class HttpClient::TransferThread final : private Task {
     return 0;
   }
 
+  void add_transfer(WaitingRequest waiting, TimePoint now) {
+    const std::uint64_t request_id = waiting.request_id;
+    window_.add_request(request_id, waiting.request.get_body_size(), now);
+    auto transfer = std::make_unique<HttpTransfer>(
+        std::move(waiting.request), std::move(waiting.response_body),
+        [this, request_id](std::uint64_t unsent_size) {
+          window_.record_unsent_size(request_id, unsent_size, runtime::read_clock());
+        });
+    CURL* const handle = transfer->get_handle();
+    transfers_[handle] = {request_id, std::move(transfer)};
+    HAUL_CHECK(curl_multi_add_handle(multi_, handle) == CURLM_OK);
+  }
+
   void process(TimePoint now) override {
+    for (; !waiting_requests_.empty() && window_.is_open(now); waiting_requests_.pop_front()) {
+      add_transfer(std::move(waiting_requests_.front()), now);
+    }
+    window_check_time_ = waiting_requests_.empty() ? kNever : now + kWindowCheckInterval;
     if (now < deadline_) return;
     advance_transfers(CURL_SOCKET_TIMEOUT, 0);
     // libcurl does not repeat a timeout that it has reported, even if it has not yet expired.
@@ -87,7 +116,9 @@ class HttpClient::TransferThread final : private Task {
     set_timer(multi_, timeout_ms, this);
   }
 
-  [[nodiscard]] TimePoint get_next_deadline() const override { return deadline_; }
+  [[nodiscard]] TimePoint get_next_deadline() const override {
+    return std::min(deadline_, window_check_time_);
+  }
 
   void advance_transfers(curl_socket_t socket, int ready_mask) {
     int count = 0;
@@ -96,6 +127,7 @@ class HttpClient::TransferThread final : private Task {
       const CURLcode code = message->data.result;
       RunningTransfer finished = std::move(transfers_.extract(message->easy_handle).mapped());
       curl_multi_remove_handle(multi_, finished.transfer->get_handle());
+      window_.remove_request(finished.request_id);
       Expected<HttpResponse> response = finished.transfer->take_response(code);
       finished.transfer.reset();  // Frees the request's body before the caller reads the next one.
       result_sink_(finished.request_id, std::move(response));
@@ -107,10 +139,19 @@ class HttpClient::TransferThread final : private Task {
   runtime::EventLoop::Registration task_ = loop_.add_task(*this);
   CURLM* multi_ = nullptr;
   TimePoint deadline_ = kNever;
+  UploadWindow window_;
+  std::deque<WaitingRequest> waiting_requests_;
+  TimePoint window_check_time_ = kNever;
   std::map<curl_socket_t, runtime::EventLoop::Registration> watches_;
   std::map<CURL*, RunningTransfer> transfers_;
   std::optional<runtime::WorkerPool> thread_;
 };
+
+std::uint64_t HttpRequest::get_body_size() const {
+  std::uint64_t size = 0;
+  for (const SharedBytes& chunk : body) size += chunk.size();
+  return size;
+}
 
 std::string HttpResponse::get_header(const std::string& name) const {
   const auto header = headers.find(name);

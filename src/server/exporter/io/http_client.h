@@ -22,13 +22,14 @@ struct HttpRequest {
   std::vector<SharedBytes> body;
   std::optional<RequestSigner> signer;
   std::filesystem::path ca_file;
-  // For the whole request, and for an interval in which it transfers nothing.
-  Duration timeout = 30s;
-  Duration stall_timeout = 30s;
+  std::optional<Duration> timeout;         // For the whole request.
+  Duration stall_timeout = 30s;            // For an interval in which it transfers under 1 KiB/s.
   std::size_t expected_response_size = 0;  // The body may be at most 4 MiB longer.
   // The response counts once its status has arrived, whatever happens to its body.
   bool needs_only_status = false;
   ProgressObserver observer;  // Receives the size of the body so far, on the transfer thread.
+
+  [[nodiscard]] std::uint64_t get_body_size() const;
 };
 
 struct HttpResponse {
@@ -45,7 +46,8 @@ struct HttpResponse {
   [[nodiscard]] std::string get_header(const std::string& name) const;
 };
 
-// Reuses connections and follows no redirect. Destruction cancels the requests in progress.
+// Reuses connections, follows no redirect, and delays large bodies while the uplink is busy.
+// Destruction cancels the requests in progress.
 class HttpClient {
  public:
   // Use it on the thread of `loop`, which runs the callbacks and must outlive it.

@@ -1,19 +1,31 @@
 #include "server/exporter/io/http_transfer.h"
 
 #include <absl/strings/ascii.h>
+#include <netinet/in.h>
+#include <netinet/tcp.h>
 
 namespace haul::exporter {
 namespace {
 
 constexpr long kConnectTimeoutSeconds = 10;
+constexpr long kMinBytesPerSecond = kKibibyte;
 constexpr std::size_t kMaxUnexpectedResponseSize = 4 * kMebibyte;
 constexpr long kReceiveBufferSize = 256 * kKibibyte;
 
+// A send buffer takes megabytes, and would hide the progress of a slow upload.
+int limit_unsent_bytes(void* /*data*/, curl_socket_t socket, curlsocktype /*purpose*/) {
+  const int size = 128 * kKibibyte;
+  setsockopt(socket, IPPROTO_TCP, TCP_NOTSENT_LOWAT, &size, sizeof(size));
+  return CURL_SOCKOPT_OK;
+}
+
 }  // namespace
 
-HttpTransfer::HttpTransfer(HttpRequest request, Buffer response_body)
+HttpTransfer::HttpTransfer(HttpRequest request, Buffer response_body,
+                           std::function<void(std::uint64_t)> send_observer)
     : request_(std::move(request)),
       handle_(curl_easy_init()),
+      send_observer_(std::move(send_observer)),
       response_{.body = std::move(response_body)} {
   HAUL_CHECK(handle_ != nullptr);
   for (const std::string& header : request_.headers) {
@@ -26,9 +38,11 @@ HttpTransfer::HttpTransfer(HttpRequest request, Buffer response_body)
   curl_easy_setopt(handle_, CURLOPT_CUSTOMREQUEST, request_.method.c_str());
   curl_easy_setopt(handle_, CURLOPT_HTTPHEADER, headers_);
   curl_easy_setopt(handle_, CURLOPT_NOSIGNAL, 1L);
+  curl_easy_setopt(handle_, CURLOPT_SOCKOPTFUNCTION, limit_unsent_bytes);
   curl_easy_setopt(handle_, CURLOPT_CONNECTTIMEOUT, kConnectTimeoutSeconds);
-  curl_easy_setopt(handle_, CURLOPT_TIMEOUT_MS, static_cast<long>(request_.timeout / 1ms));
-  curl_easy_setopt(handle_, CURLOPT_LOW_SPEED_LIMIT, 1L);
+  curl_easy_setopt(handle_, CURLOPT_TIMEOUT_MS,
+                   static_cast<long>(request_.timeout.value_or(0s) / 1ms));
+  curl_easy_setopt(handle_, CURLOPT_LOW_SPEED_LIMIT, kMinBytesPerSecond);
   curl_easy_setopt(handle_, CURLOPT_LOW_SPEED_TIME, static_cast<long>(request_.stall_timeout / 1s));
   curl_easy_setopt(handle_, CURLOPT_WRITEFUNCTION, receive_body);
   curl_easy_setopt(handle_, CURLOPT_WRITEDATA, this);
@@ -56,10 +70,8 @@ HttpTransfer::~HttpTransfer() {
 
 // CURLOPT_UPLOAD would wait a round trip for "100 Continue" even before a small body.
 void HttpTransfer::set_body_options() {
-  curl_off_t body_size = 0;
-  for (const SharedBytes& chunk : request_.body) body_size += static_cast<curl_off_t>(chunk.size());
   curl_easy_setopt(handle_, CURLOPT_POST, 1L);
-  curl_easy_setopt(handle_, CURLOPT_POSTFIELDSIZE_LARGE, body_size);
+  curl_easy_setopt(handle_, CURLOPT_POSTFIELDSIZE_LARGE, static_cast<curl_off_t>(unsent_size_));
   curl_easy_setopt(handle_, CURLOPT_READFUNCTION, read_body);
   curl_easy_setopt(handle_, CURLOPT_READDATA, this);
   curl_easy_setopt(handle_, CURLOPT_SEEKFUNCTION, rewind_body);
@@ -81,6 +93,8 @@ std::size_t HttpTransfer::read_body(char* output, std::size_t /*element_size*/,
       transfer->chunk_offset_ = 0;
     }
   }
+  transfer->unsent_size_ -= size;
+  transfer->send_observer_(transfer->unsent_size_);
   return size;
 }
 
@@ -88,6 +102,7 @@ std::size_t HttpTransfer::read_body(char* output, std::size_t /*element_size*/,
 int HttpTransfer::rewind_body(HttpTransfer* transfer, curl_off_t offset, int origin) {
   if (offset != 0 || origin != SEEK_SET) return CURL_SEEKFUNC_CANTSEEK;
   transfer->chunk_index_ = transfer->chunk_offset_ = 0;
+  transfer->unsent_size_ = transfer->request_.get_body_size();
   return CURL_SEEKFUNC_OK;
 }
 
@@ -117,8 +132,9 @@ Expected<HttpResponse> HttpTransfer::take_response(CURLcode code) {
                         request_.expected_response_size + kMaxUnexpectedResponseSize);
     }
     return make_error(
-        code == CURLE_OPERATION_TIMEDOUT ? ErrorCause::kTimeout : ErrorCause::kUnavailable, "{}",
-        error_text_[0] != '\0' ? error_text_.data() : curl_easy_strerror(code));
+        code == CURLE_OPERATION_TIMEDOUT ? ErrorCause::kTimeout : ErrorCause::kUnavailable, "{}{}",
+        error_text_[0] != '\0' ? error_text_.data() : curl_easy_strerror(code),
+        code == CURLE_PEER_FAILED_VERIFICATION ? "; check the URL's host and `ca_file`" : "");
   }
   curl_header* header = nullptr;
   while ((header = curl_easy_nextheader(handle_, CURLH_HEADER, -1, header)) != nullptr) {

@@ -9,8 +9,10 @@ namespace haul::exporter {
 
 class HttpTransfer {
  public:
-  // `response_body` is empty, and may have capacity.
-  HttpTransfer(HttpRequest request, Buffer response_body);
+  // `response_body` is empty, and may have capacity. `send_observer` receives the size of the
+  // request's body that remains unsent.
+  HttpTransfer(HttpRequest request, Buffer response_body,
+               std::function<void(std::uint64_t)> send_observer);
   HttpTransfer(const HttpTransfer&) = delete;
   HttpTransfer& operator=(const HttpTransfer&) = delete;
   ~HttpTransfer();
@@ -32,6 +34,8 @@ class HttpTransfer {
   curl_slist* headers_ = nullptr;
   std::size_t chunk_index_ = 0;  // With `chunk_offset_`, the next byte of the request's body.
   std::size_t chunk_offset_ = 0;
+  std::uint64_t unsent_size_ = request_.get_body_size();
+  std::function<void(std::uint64_t)> send_observer_;
   HttpResponse response_;
   std::array<char, CURL_ERROR_SIZE> error_text_{};
 };

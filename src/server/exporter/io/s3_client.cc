@@ -33,15 +33,41 @@ ErrorCause classify_error(const HttpResponse& response, const std::string& code)
       {"NoSuchVersion", ErrorCause::kNotFound},
       {"OperationAborted", ErrorCause::kUnavailable},
       {"QuotaExceeded", ErrorCause::kNoSpace},  // Ceph
+      {"RequestLimitExceeded", ErrorCause::kOverloaded},
       {"RequestTimeout", ErrorCause::kTimeout},
       {"SlowDown", ErrorCause::kOverloaded},
+      {"SlowDownRead", ErrorCause::kOverloaded},  // MinIO
+      {"SlowDownWrite", ErrorCause::kOverloaded},
+      {"Throttling", ErrorCause::kOverloaded},
       {"XAmzContentChecksumMismatch", ErrorCause::kIo},
       {"XAmzContentSHA256Mismatch", ErrorCause::kIo},
       {"XMinioAdminBucketQuotaExceeded", ErrorCause::kNoSpace},
       {"XMinioStorageFull", ErrorCause::kNoSpace}};
   if (const auto cause = kCauses.find(code); cause != kCauses.end()) return cause->second;
+  if (response.status == 429) return ErrorCause::kOverloaded;
   if (response.is_success() || response.is_temporary_failure()) return ErrorCause::kUnavailable;
   return response.status == 403 ? ErrorCause::kPermissionDenied : ErrorCause::kFailed;
+}
+
+// What the operator can change after an error. Empty, or starts with "; ".
+std::string suggest_correction(const HttpResponse& response, const std::string& code) {
+  static const std::map<std::string, std::string_view> kSubjects = {
+      {"AccessDenied", "the permissions of the credentials, `bucket` and `prefix`"},
+      {"AuthorizationHeaderMalformed", "`region`"},
+      {"ExpiredToken", "`session_token`, or the source of the credentials"},
+      {"IllegalLocationConstraintException", "`region` and `endpoint`"},
+      {"InvalidAccessKeyId", "`access_key_id`"},
+      {"InvalidBucketName", "`bucket`"},
+      {"InvalidRegion", "`region`"},
+      {"InvalidToken", "`session_token`"},
+      {"InvalidTokenId", "`session_token`"},
+      {"NoSuchBucket", "`bucket` and `endpoint`"},
+      {"RequestTimeTooSkewed", "this host's clock"},
+      {"SignatureDoesNotMatch", "`secret_access_key` and `region`"}};
+  if (const auto subject = kSubjects.find(code); subject != kSubjects.end()) {
+    return fmt::format("; check {}", subject->second);
+  }
+  return response.status / 100 == 3 ? "; check `endpoint` and `region`" : "";
 }
 
 std::string encode_url_value(std::string_view value) { return escape_bytes(value, "-._~"); }
@@ -82,7 +108,26 @@ S3Client::S3Client(runtime::EventLoop& loop, S3Config config)
   config_.prefix = normalize_prefix(config_.prefix);
 }
 
+// RFC 9110 requires the quotes of a tag in If-Match, but Ceph 16 matches only a tag without them.
 void S3Client::send_request(S3Request request, Callback<HttpResponse> callback) {
+  const std::string& tag = request.matched_tag;
+  if (tag.size() <= 2 || !tag.starts_with('"')) {
+    return send_attempt(std::move(request), std::move(callback));
+  }
+  S3Request unquoted = request;
+  unquoted.matched_tag = tag.substr(1, tag.size() - 2);
+  send_attempt(std::move(request),
+               [this, unquoted = std::move(unquoted),
+                callback = std::move(callback)](Expected<HttpResponse> response) mutable {
+                 if (response && response->status == 412) {
+                   return send_attempt(std::move(unquoted), std::move(callback));
+                 }
+                 unquoted = {};  // Frees the body before the caller reads the next one.
+                 callback(std::move(response));
+               });
+}
+
+void S3Client::send_attempt(S3Request request, Callback<HttpResponse> callback) {
   auto finish = [this, method = request.http.method, key = request.key,
                  callback = std::move(callback)](Expected<HttpResponse> response) {
     if (response) return callback(std::move(response));
@@ -93,13 +138,14 @@ void S3Client::send_request(S3Request request, Callback<HttpResponse> callback) 
   credentials_.get_credentials([this, request = std::move(request), finish = std::move(finish)](
                                    const Expected<S3Credentials>& credentials) mutable {
     if (!credentials) return finish(make_unexpected(credentials.error()));
-    const bool is_post = request.http.method == "POST";
-    std::set<long> statuses = std::move(request.accepted_statuses);
+    S3Request summary{.key = request.key,
+                      .http = {.method = request.http.method},
+                      .accepted_statuses = std::move(request.accepted_statuses)};
     http_.send_request(sign_request(std::move(request), *credentials),
-                       [this, is_post, statuses = std::move(statuses), credentials,
+                       [this, summary = std::move(summary), credentials,
                         finish = std::move(finish)](Expected<HttpResponse> response) {
                          const Expected<> result =
-                             response ? check_response(*response, is_post, statuses, *credentials)
+                             response ? check_response(*response, summary, *credentials)
                                       : Expected<>();
                          finish(result ? std::move(response) : make_unexpected(result.error()));
                        });
@@ -117,6 +163,7 @@ HttpRequest S3Client::sign_request(S3Request request, const S3Credentials& crede
     http.url +=
         fmt::format("{}{}={}", std::exchange(separator, '&'), name, encode_url_value(value));
   }
+  if (!request.matched_tag.empty()) http.headers.push_back("If-Match: " + request.matched_tag);
   http.headers.push_back("x-amz-content-sha256: " + to_hex(request.body_sha256));
   if (!credentials.session_token.empty()) {
     http.headers.push_back("x-amz-security-token: " + credentials.session_token);
@@ -126,20 +173,26 @@ HttpRequest S3Client::sign_request(S3Request request, const S3Credentials& crede
   return http;
 }
 
-Expected<> S3Client::check_response(const HttpResponse& response, bool is_post,
-                                    const std::set<long>& accepted_statuses,
+Expected<> S3Client::check_response(const HttpResponse& response, const S3Request& request,
                                     const S3Credentials& credentials) {
   // CompleteMultipartUpload, a POST, can report an error in the body of a 200 response.
-  if (response.status == 412 || (response.is_success() && !is_post)) return {};
+  if (response.status == 412 || (response.is_success() && request.http.method != "POST")) return {};
   const std::string code = find_xml_value(response.body, "Code");
   if (response.is_success() && code.empty()) return {};
   const bool may_refresh =
       is_credential_error(code) && credentials_.invalidate_credentials(credentials);
-  if (!may_refresh && accepted_statuses.contains(response.status)) return {};
+  if (!may_refresh && request.accepted_statuses.contains(response.status)) return {};
+  if (request.key.empty() && code == "NoSuchKey") {
+    return make_error(
+        ErrorCause::kFailed,
+        "HTTP {} NoSuchKey for the bucket itself; `endpoint` must not contain a bucket's name",
+        response.status);
+  }
   const std::string text = code + " " + find_xml_value(response.body, "Message");
   return make_error(may_refresh ? ErrorCause::kUnavailable : classify_error(response, code),
-                    "HTTP {} {}", response.status,
-                    escape_unprintable(text.substr(0, kMaxErrorTextLength)));
+                    "HTTP {} {}{}", response.status,
+                    escape_unprintable(text.substr(0, kMaxErrorTextLength)),
+                    suggest_correction(response, code));
 }
 
 }  // namespace haul::exporter

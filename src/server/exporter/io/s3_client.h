@@ -14,6 +14,7 @@ struct S3Request {
   HttpRequest http;  // Without the URL, the signer and the CA file.
   Sha256Digest body_sha256 = compute_sha256({});
   std::set<long> accepted_statuses;  // No errors either, unless the credentials have expired.
+  std::string matched_tag;           // For If-Match, unless empty.
 };
 
 class S3Client {
@@ -26,9 +27,9 @@ class S3Client {
   [[nodiscard]] const std::string& get_prefix() const { return config_.prefix; }
 
  private:
+  void send_attempt(S3Request request, Callback<HttpResponse> callback);
   [[nodiscard]] HttpRequest sign_request(S3Request request, const S3Credentials& credentials) const;
-  Expected<> check_response(const HttpResponse& response, bool is_post,
-                            const std::set<long>& accepted_statuses,
+  Expected<> check_response(const HttpResponse& response, const S3Request& request,
                             const S3Credentials& credentials);
 
   S3Config config_;

@@ -14,8 +14,6 @@
 namespace haul::exporter {
 namespace {
 
-// A transfer that is slower than this reaches its deadline.
-constexpr std::uint64_t kMinBytesPerSecond = 64 * kKibibyte;
 // A server may assemble the parts for minutes, without sending a byte.
 constexpr Duration kCompletionTimeout = 30min;
 constexpr const char* kChecksumHeader = "x-amz-checksum-sha256";
@@ -31,7 +29,6 @@ tl::unexpected<Error> make_response_error(const std::string& key, std::string_vi
 
 void set_body(S3Request& request, Payload payload, const std::string& content_type) {
   request.http.headers.push_back("Content-Type: " + content_type);
-  request.http.timeout += payload.size / kMinBytesPerSecond * 1s;
   request.http.body = std::move(payload.chunks);
   request.body_sha256 = payload.sha256;
 }
@@ -52,8 +49,8 @@ void add_metadata(S3Request& request, const ObjectHeader& header) {
 }
 
 void add_condition(S3Request& request, const ObjectHeader& header) {
-  request.http.headers.push_back(header.replaced_tag.empty() ? "If-None-Match: *"
-                                                             : "If-Match: " + header.replaced_tag);
+  if (header.replaced_tag.empty()) request.http.headers.emplace_back("If-None-Match: *");
+  request.matched_tag = header.replaced_tag;
 }
 
 Expected<WriteReceipt> parse_put_response(const HttpResponse& response, const std::string& key,
@@ -132,6 +129,8 @@ Expected<KeyPage> parse_listing(const HttpResponse& response, const std::string&
   KeyPage page{.is_truncated = result.child("IsTruncated").text().as_bool()};
   for (const pugi::xml_node object : result.children("Contents")) {
     const std::string key = object.child_value("Key");
+    // SeaweedFS lists the `start-after` key of a versioned bucket.
+    if (page.keys.empty() && !after.empty() && key == bucket_prefix + after) continue;
     if (!key.starts_with(bucket_prefix + prefix) ||
         key <= bucket_prefix + (page.keys.empty() ? after : page.keys.back())) {
       return make_response_error(prefix, "order of keys");
@@ -186,10 +185,9 @@ class S3Target final : public Target {
 
   void complete_multipart(MultipartUpload upload, std::vector<UploadedPart> parts,
                           Callback<WriteResult> callback) override {
-    S3Request request{
-        upload.header.key,
-        {{"uploadId", upload.id}},
-        {.method = "POST", .timeout = kCompletionTimeout, .stall_timeout = kCompletionTimeout}};
+    S3Request request{upload.header.key,
+                      {{"uploadId", upload.id}},
+                      {.method = "POST", .stall_timeout = kCompletionTimeout}};
     set_body(request, encode_part_list(parts), "application/xml");
     add_condition(request, upload.header);
     send_request(std::move(request), std::move(callback),
@@ -228,7 +226,6 @@ class S3Target final : public Target {
                         .headers = {fmt::format("Range: bytes={}-{}", offset, offset + length - 1)},
                         .expected_response_size = length,
                         .observer = relay_progress(loop_, observer, callback)};
-    request.timeout += length / kMinBytesPerSecond * 1s;
     send_request({.key = key, .http = std::move(request)}, std::move(callback),
                  [key, offset, length](HttpResponse response) {
                    return parse_range(std::move(response), key, offset, length);
