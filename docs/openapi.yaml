@@ -432,6 +432,7 @@ components:
         completion_sequence: {type: [integer, "null"], description: Orders one name's versions; 0 if partial.}
         sequence: {type: integer, description: "As completion_sequence, but also for a partial version."}
         export_key: {type: [string, "null"]}
+        labels: {type: object, additionalProperties: {type: string}}
         replicated: {type: boolean, description: "False in a list if one disk has bytes that may be committed, and no other can take them now. Then committed_offset, complete, completion_sequence, completion_time and an estimated size are null."}
         recording_start_time: {type: [string, "null"], format: date-time, description: "If unknown, 15 minutes before the end."}
         modification_time: {type: [string, "null"], format: date-time, description: "On the truck; for a file that has grown since its upload opened, at least append_time."}

@@ -5,6 +5,7 @@
 #include <rapidjson/writer.h>
 
 #include "server/api/http_message.h"
+#include "upload/protocol/labels.h"
 
 namespace haul::admin {
 
@@ -25,6 +26,11 @@ class JsonWriter {
   // Adds "name", and "name_hex" if it is not valid UTF-8.
   void add_name(const std::string& name);
   void add_texts(std::string_view key, const std::vector<std::string>& texts);
+  void add_labels(std::string_view key, const upload::Labels& labels) {
+    add_object(key, [&] {
+      for (const upload::Label& label : labels) add_text(label.key, label.value);
+    });
+  }
 
   template <typename Function>
   void add_object(std::string_view key, Function add_members) {

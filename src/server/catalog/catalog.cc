@@ -33,7 +33,8 @@ CatalogEntry make_catalog_entry(const upload::VersionKey& key, const storage::Up
       .generation = state.get_generation(),
       .modification_time_ns = state.modification_time_ns,
       .ordinal = state.latest_attempt.ordinal,
-      .recording_start_ns = state.recording_start_ns};
+      .recording_start_ns = state.recording_start_ns,
+      .labels = state.get_labels()};
   entry.is_being_removed = state.has_pending_intent();
   if (state.is_complete()) {
     entry.committed_offset = entry.size;

@@ -37,6 +37,7 @@ struct CatalogEntry {
   std::int64_t recording_start_ns = 0;     // As in UploadState.
   std::chrono::milliseconds proven_age{};  // Only with ListQuery::includes_hidden.
   bool is_being_removed = false;           // Its objects may already be deleted. See RemovalIntent.
+  upload::Labels labels;
 
   [[nodiscard]] bool is_complete() const { return completion_sequence > 0; }
   [[nodiscard]] SaveTime get_save_time() const {

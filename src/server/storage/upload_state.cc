@@ -218,7 +218,10 @@ UploadState merge_states(const UploadState& left, const UploadState& right) {
       .fenced_attempt = std::max(left.fenced_attempt, right.fenced_attempt),
       .last_append = std::max(left.last_append, right.last_append),
       .former_holders = concatenate_lists(left.former_holders, right.former_holders),
-      .removal_intent = std::max(left.removal_intent, right.removal_intent)};
+      .removal_intent = std::max(left.removal_intent, right.removal_intent),
+      .declared_labels = std::max(left.declared_labels, right.declared_labels)};
+  if (merged.declared_labels && merged.is_covered(merged.declared_labels->attempt))
+    merged.declared_labels.reset();
   for (const UploadState* state : {&left, &right}) {
     if (const std::int64_t start_ns = state->recording_start_ns;
         start_ns != 0 && (merged.recording_start_ns == 0 || start_ns < merged.recording_start_ns))

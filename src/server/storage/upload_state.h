@@ -7,6 +7,7 @@
 #include <string>
 #include <vector>
 
+#include "upload/protocol/labels.h"
 #include "upload/protocol/version.h"
 
 namespace haul::storage {
@@ -115,6 +116,15 @@ struct RemovalIntent {
   auto operator<=>(const RemovalIntent&) const = default;
 };
 
+// The labels of the highest attempt that had any.
+struct DeclaredLabels {
+  Attempt attempt;
+  upload::Labels labels;
+
+  HAUL_FIELDS(attempt, labels)
+  auto operator<=>(const DeclaredLabels&) const = default;
+};
+
 struct UploadState {
   Attempt latest_attempt;   // The highest one that was opened.
   Attempt removed_attempt;  // The tombstone. It covers the attempts up to this one.
@@ -149,6 +159,7 @@ struct UploadState {
   // The earliest of any attempt, since 1970; 0 if unknown. See upload/protocol/recording.h.
   std::int64_t recording_start_ns = 0;
   RemovalIntent removal_intent;
+  std::optional<DeclaredLabels> declared_labels;  // A tombstone deletes them.
 
   [[nodiscard]] bool is_covered(const Attempt& attempt) const { return attempt <= removed_attempt; }
   // A replica acknowledges nothing further for `attempt`, whose truck must start another.
@@ -178,6 +189,9 @@ struct UploadState {
   [[nodiscard]] std::int64_t get_saved_modification_time_ns() const {
     return saved_modification_time_ns.value_or(modification_time_ns);
   }
+  [[nodiscard]] upload::Labels get_labels() const {
+    return declared_labels ? declared_labels->labels : upload::Labels();
+  }
   [[nodiscard]] std::uint64_t get_generation() const { return removal_count + 1; }
   // The longest prefix that may have been committed for an uncovered attempt. Survives damage.
   [[nodiscard]] std::uint64_t get_known_size() const;
@@ -205,7 +219,7 @@ struct UploadState {
               expected_sha256, modification_time_ns, seal, completions, synced_prefixes, exports,
               reserved_ordinal, archived_attempt, purged_attempt, manifest, fenced_attempt,
               last_append, saved_modification_time_ns, former_holders, recording_start_ns,
-              removal_intent)
+              removal_intent, declared_labels)
   bool operator==(const UploadState&) const = default;
 };
 

@@ -119,5 +119,19 @@ TEST(MigratedStateTest, NewTombstoneCoversEverySequenceNumberOfItsGeneration) {
       merge_states(tombstone, migrate({.generation = 1, .completion_sequence = 9})).is_removed());
 }
 
+TEST(DeclaredLabelsTest, LastUntilOtherLabelsOrATombstoneReplaceThem) {
+  const auto make_state = [](std::uint64_t ordinal, const std::string& value) {
+    const Attempt attempt{{ordinal}};
+    return UploadState{.latest_attempt = attempt,
+                       .declared_labels = DeclaredLabels{attempt, {{"trip", value}}}};
+  };
+  const UploadState first = make_state(1, "z");
+  const UploadState second = make_state(2, "a");
+  EXPECT_EQ(merge_states(first, {.latest_attempt = {{3}}}).get_labels(), first.get_labels());
+  EXPECT_EQ(merge_states(first, second).get_labels(), second.get_labels());
+  EXPECT_EQ(merge_states(second, first).get_labels(), second.get_labels());
+  EXPECT_FALSE(merge_states(first, second.make_tombstone(false)).declared_labels);
+}
+
 }  // namespace
 }  // namespace haul::storage

@@ -54,7 +54,8 @@ void Opening::attach_connection(Connection& connection, const Upload& upload) {
                                 .seal = upload.get_sendable_seal(),
                                 .sends_unchecked_data = !is_content_addressed_ && !may_have_prefix_,
                                 .checks_order = upload.needs_order_check(),
-                                .recording_start_ns = description.recording_start_ns});
+                                .recording_start_ns = description.recording_start_ns,
+                                .labels = description.labels});
 }
 
 void Opening::update_connections(TimePoint now, const ConnectionPool& pool, const Upload& upload) {

@@ -9,6 +9,7 @@
 #include "base/bytes.h"
 #include "base/error.h"
 #include "base/sha256.h"
+#include "upload/protocol/labels.h"
 #include "upload/protocol/version.h"
 
 namespace haul::upload {
@@ -37,6 +38,7 @@ struct SourceDescription {
   // The Seal waits for Source::check_order() and for a commit of the attempt, so that any later
   // writer of the name sees the attempt and outranks it. See models/order.m.
   bool checks_order = false;
+  Labels labels;
   // Its bytes cannot be sent again after a failure, so only the deadline ends a temporary one.
   bool is_single_pass = false;
 };

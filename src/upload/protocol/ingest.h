@@ -10,6 +10,7 @@
 #include <vector>
 
 #include "base/address.h"
+#include "upload/protocol/labels.h"
 #include "upload/protocol/version.h"
 
 namespace haul::ingest {
@@ -43,6 +44,7 @@ struct OpenRequest {
   // commit of the attempt.
   bool checks_order = false;
   std::int64_t recording_start_ns = 0;  // See estimate_recording_start().
+  upload::Labels labels;
 };
 
 // A writer's appends are one content. They may precede OpenedReply if they start at offset 0. If

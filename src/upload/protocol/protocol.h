@@ -11,6 +11,7 @@
 #include "base/sha256.h"
 #include "base/tagged_codec.h"
 #include "base/time.h"
+#include "upload/protocol/labels.h"
 #include "upload/protocol/ranges.h"
 #include "upload/protocol/truck_report.h"
 #include "upload/protocol/version.h"
@@ -81,9 +82,10 @@ struct Open {
   bool sends_unchecked_data = false;
   bool checks_order = false;            // See ingest::OpenRequest.
   std::int64_t recording_start_ns = 0;  // Since 1970; 0 if unknown.
+  Labels labels;
   HAUL_FIELDS(handle, name, upload_id, ordinal, should_reserve, priority, expected_size,
               modification_time_ns, known_committed_offset, seal, sends_unchecked_data,
-              checks_order, recording_start_ns)
+              checks_order, recording_start_ns, labels)
 };
 
 struct AssignOrdinal {

@@ -18,6 +18,7 @@ auto make_append_sink(ServerUpload::Requests& requests) {
 Expected<> ServerUpload::handle_open(const std::string& truck, const Open& open,
                                      Requests& requests) {
   HAUL_TRY(validate_upload_name(open.name));
+  HAUL_TRY(validate_labels(open.labels));
   if (open.upload_id == VersionId{}) {
     return make_error(ErrorCause::kInvalidArgument, "the upload id is all zeros");
   }
@@ -32,7 +33,8 @@ Expected<> ServerUpload::handle_open(const std::string& truck, const Open& open,
         .known_committed_offset = open.known_committed_offset,
         .checks_order = open.checks_order,
         .recording_start_ns =
-            estimate_recording_start(open.recording_start_ns, open.modification_time_ns)});
+            estimate_recording_start(open.recording_start_ns, open.modification_time_ns),
+        .labels = open.labels});
     is_reserving_ = open.should_reserve && !open.ordinal.is_assigned();
     if (is_reserving_)
       requests.emplace_back(ingest::ReserveRequest{truck, open.name, 0, open.upload_id});

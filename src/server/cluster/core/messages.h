@@ -74,8 +74,9 @@ struct WriteOpening {
   std::int64_t modification_time_ns = 0;
   bool checks_order = false;
   std::int64_t recording_start_ns = 0;
+  upload::Labels labels;
   HAUL_FIELDS(key, ordinal, expected_size, expected_sha256, modification_time_ns, checks_order,
-              recording_start_ns)
+              recording_start_ns, labels)
 };
 
 struct WriteSeal {

@@ -62,6 +62,11 @@ bool may_use_object(const UploadRecord& record) {
           !copy.is_damaged() && !copy.is_mismatched());
 }
 
+std::optional<storage::DeclaredLabels> declare_labels(const WriteOpening& opening) {
+  if (opening.labels.empty()) return std::nullopt;
+  return storage::DeclaredLabels{{opening.ordinal}, opening.labels};
+}
+
 // A stream declares no modification time, and has a random id.
 bool is_file(const VersionKey& key, const UploadState& attempt_state) {
   return attempt_state.modification_time_ns != 0 ||
@@ -98,7 +103,8 @@ ReplicaWriter::ReplicaWriter(Services& services, ServerId entry_server, Operatio
                      .expected_size = opening.expected_size,
                      .expected_sha256 = opening.expected_sha256,
                      .modification_time_ns = opening.modification_time_ns,
-                     .recording_start_ns = opening.recording_start_ns},
+                     .recording_start_ns = opening.recording_start_ns,
+                     .declared_labels = declare_labels(opening)},
       checks_order_(opening.checks_order),
       record_{opening.key} {}
 

@@ -87,6 +87,8 @@ CompletionEvent make_completion_event(const catalog::Version& version,
   const std::string id = make_event_id(version, attempt);
   const bool is_removed = state.is_covered(attempt);
   const std::uint64_t generation = state.get_generation() - (is_removed ? 1 : 0);
+  Json labels = Json::object();
+  for (const upload::Label& label : state.get_labels()) labels[label.key] = label.value;
   const Json event = {
       {"id", id},
       {"event", "completed"},
@@ -102,7 +104,8 @@ CompletionEvent make_completion_event(const catalog::Version& version,
        format_time(absl::FromUnixNanos(state.get_saved_modification_time_ns()))},
       {"completion_time", format_time(absl::FromUnixSeconds(completion.unix_seconds))},
       {"removed", is_removed},
-      {"export_key", find_export_key(state)}};
+      {"export_key", find_export_key(state)},
+      {"labels", labels}};
   return {id, dump_json(event)};
 }
 
@@ -120,6 +123,10 @@ ObjectHeader make_object_header(const catalog::Version& version,
                                                    : state.modification_time_ns));
   if (!object.is_partial) {
     add_time("completion-time", absl::FromUnixSeconds(state.completions.back().unix_seconds));
+  }
+  for (const upload::Label& label : state.get_labels()) {
+    header.metadata["label-" + absl::AsciiStrToLower(label.key)] =
+        upload::encode_label_value(label.value);
   }
   return header;
 }
