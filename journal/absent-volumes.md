@@ -37,7 +37,7 @@ The locks, the inotify watches and the recovery of logs belong to one file syste
 another. The journal is written through a descriptor of its directory. A covered state directory gets the file `mount_point`, and later starts wait for the
 mount instead of running with that directory's stale quota counts.
 
-The first start with a late mount cannot know of the card. It has no record to lose, but it [ends running requests](bugs/first_late_mount_of_state_ends_request.md) if the state is on that card.
+The first start with a late mount cannot know of the card. It has no record to lose, and [the servers tell it](bugs/first_late_mount_of_state_ends_request.md) which requests are running.
 
 ## Tests
 

@@ -26,3 +26,14 @@ Alternatives that share neither end, such as `{*.mp4,front*}`, are refused in a 
 A name without a wildcard at first named a directory in every rule. An independent test showed that the working rule `pattern = "core"`,
 `expendable = true` then deleted the unsaved `logs/core/incident.bag` after the upgrade. A rule that deletes now takes a directory only with a
 final slash. Dropping the directory meaning altogether would have let `pattern = "video"` match nothing again.
+
+## Rules across releases
+
+Two upgrades gave wrong results. An agent of 0.2.1 reported a rule with braces as applied, and ignored it. A new agent suspended a stored configuration with a refused
+pattern, and uploaded nothing.
+
+- The servers now send such an old agent a translation, in which each rule is repeated for every plain glob of its pattern. Its version is one higher, so it also reaches a truck
+  that holds the original, and reports are mapped back. Only marking those trucks as `rejected` would have been less code, but leaves Wi-Fi-only video on the modem for the weeks of an upgrade.
+- One form has no exact translation, an unanchored directory with an inner `*` such as `a*b/`. It matches slightly more, and an expendable rule omits it.
+- A refused pattern in a configuration from the servers keeps its old meaning, one plain glob, and `fleet status` shows the refusal beside `applied`. Rejecting the document would drop
+  its other rules, and upload the files that they keep on request. `fleet configure` and the truck's own file still refuse it.

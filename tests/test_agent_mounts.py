@@ -168,8 +168,6 @@ def test_request_survives_a_late_mount_at_the_first_start_after_an_upgrade(testb
     assert request.wait() == 0, request.describe()
 
 
-@pytest.mark.xfail(strict=True, raises=AssertionError,
-                   reason="journal/bugs/first_late_mount_of_state_ends_request.md")
 def test_request_survives_the_first_late_mount_of_spool_and_state(testbed):
     agent = Agent(open_route(testbed, "udp"), RATE_LIMIT + ON_REQUEST_RULE)
     card = Card(testbed, agent.spool)
@@ -189,6 +187,14 @@ def test_request_survives_the_first_late_mount_of_spool_and_state(testbed):
         save_probe_file(agent, name)
     card.mount()
     assert request.wait() == 0, request.describe()
+
+
+def test_first_state_of_a_truck_delays_no_request(testbed):
+    agent = Agent(open_route(testbed, "udp"), ON_REQUEST_RULE)
+    request = start_request(agent)
+    wait_until(lambda: "pending" in request.read_stdout(), "the request")
+    agent.start()
+    assert request.wait() == 3
 
 
 def test_recreated_spool_delays_no_request(testbed):

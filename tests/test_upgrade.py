@@ -8,6 +8,7 @@ import time
 import pytest
 
 from harness import open_route, wait_until
+from harness.admin_api import call_api
 from harness.agents import Agent
 from harness.export_checks import check_downloads, export_files, make_config, write_files
 from harness.export_targets import DirectoryTarget
@@ -16,8 +17,10 @@ from harness.ingest_tier import IngestTier, list_uploads
 from harness.monitoring import start_monitored_cluster
 from harness.releases import get_previous_binary
 from harness.uploads import Route
+from test_agent_mounts import save_probe_file
 from test_archive import remove_file
 from test_cluster_faults import run_checked_load
+from test_fleet_control import configure_trucks, make_agent, wait_for_document
 from test_revocation import install_list, is_refused, revoke_holder
 
 needs_etcd = pytest.mark.skipif(not shutil.which("etcd"), reason="etcd-server is not installed")
@@ -226,3 +229,28 @@ def test_a_revocation_that_only_one_disk_keeps_reaches_every_server(testbed, res
         server.wait_for_metric("revoked_certificates")
         server.wait_for_metric("ready")
         assert is_refused(server, "stolen")
+
+
+def test_old_and_new_agents_obey_rules_that_the_previous_release_has_stored(testbed):
+    new_binary, testbed.binary = testbed.binary, get_previous_binary()
+    tier = IngestTier(testbed, "", 1)
+    server = tier.servers[0]
+    agent = make_agent(tier, "")
+    configure_trucks(server, 'rule = [{pattern = "*.a,*.b", priority = 1},'
+                             ' {pattern = "*.{mp4,mkv}", on_request = true}]')
+    agent.start()
+    wait_until(lambda: "applied" in server.run_admin("fleet status").stdout, "the configuration")
+    assert server.process.stop() == 0
+    testbed.binary = new_binary
+    tier.start()
+    wait_until(lambda: agent.process.read_stderr().count("applied the fleet_configuration") == 2,
+               "the translated configuration")
+    for name in ("old", "new"):
+        agent.add_file(f"{name}.mkv", 1000)
+        save_probe_file(agent, name)
+        document = wait_for_document(server, "fleet_configuration", "applied")
+        assert '"*.a,*.b" is a list' in document["error"]
+        assert document["applied_version"] == call_api(server, "/v1/configuration")["version"]
+        assert agent.process.stop() == 0
+        agent.start()
+    assert sorted(agent.list_files()) == ["new.mkv", "old.mkv"]

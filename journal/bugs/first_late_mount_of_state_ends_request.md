@@ -1,14 +1,16 @@
-# The first late mount of the state ends a running request (open)
+# The first late mount of the state ended a running request
 
 **Found by:** independent test of mounts
 
-**How it shows:** The spool and the state are on one card, and `spool_dir` also exists below its mount point. The first time that the agent starts before the
-mount, `request --wait` exits with 3 for a request that was uploading. No file is lost.
+**How it showed:** The spool and the state are on one card, and `spool_dir` also exists below its mount point. The first time that the agent started before the
+mount, `request --wait` exited with 3 for a request that was uploading. No file was lost.
 
-**Cause:** The agent has no state that knows of the card, so it takes the request for a new one, and finds no file. The marker `mount_point` protects later starts.
+**Cause:** The agent had no state that knew of the card, so it took the request for a new one, and found no file. The marker `mount_point` protects later starts.
 
-**Possible fix:** The request list could carry each request's matched count, so that an agent without a record of it waits for a mount.
+**Fix:** The request list carries each request's last reported counts. An agent without a record of the request starts from them, and waits 10 minutes for the files that it misses;
+they then count as unsaved. The list's version does not cover the counts, so progress sends no list to a truck that has it.
 
-**Workaround:** Order the service after the mount, with `RequiresMountsFor=`, or repeat the request.
+That alone failed the test, whose agent stops before its first report. So a new state also waits with a request of its first list that matches nothing, unless its session
+number shows that the truck has never had another state.
 
-**Test:** `test_request_survives_the_first_late_mount_of_spool_and_state` in tests/test_agent_mounts.py, an expected failure.
+**Test:** `test_request_survives_the_first_late_mount_of_spool_and_state` in tests/test_agent_mounts.py.

@@ -13,7 +13,16 @@ Stored documents load unchecked, since a confirmed order may have replaced a for
 
 **Cost.** After an attack, a server whose clock is behind lacks the affected documents until its clock passes their versions.
 
-**Not covered (open).** A truck that connects to the modified server takes any version of a configuration or certificate from it, and then only higher ones.
-A forged certificate order with a future version also makes the delivery of real certificates fail as "newer", until `documents/` is deleted.
+**The truck's side.** A truck that connected to the modified server took any version from it, and then only higher ones. Now it takes whatever its server sends, and the server decides:
+
+| The truck holds | The operator's order replaces it because |
+|---|---|
+| A configuration less than ten years ahead | The new version exceeds the reported one. Every server is asked for its highest; the first page of trucks was not enough |
+| A configuration further ahead | The server sends its own although it is lower |
+| Any certificate | Likewise, since the truck compares certificates by their dates |
+
+Sending every differing configuration was rejected: a server that is behind would undo an order. A certificate order with a future version no longer counts as "newer".
+An agent of 0.2.1 keeps a version that is more than ten years ahead until it is upgraded.
 
 **Tests.** `DocumentReplicatorTest.NoPeerExhaustsTheVersionsOfADocument`, `AServerWithAnUnsetClockAcceptsVersionsFromAnyClock` and `AStoredExcessiveVersionStaysAndStopsNoCatchUp`.
+For trucks, `SettingsTrialTest.ServerReplacesTheHighestVersion` and `DocumentExchangeTest.ReplacesAHigher*`.

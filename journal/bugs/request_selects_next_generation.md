@@ -1,11 +1,14 @@
-# A request can select the generation that follows a truncation (open)
+# A request selected the generation that follows a truncation
 
-**Found by** `RequestedLogTest.LogThatIsTruncatedWithoutACopyIsSavedFromItsCapture`, in 4 of 100 runs on a loaded machine, when it truncated the log after 100 kB had been committed.
+**Found by** `RequestedLogTest.LogThatIsTruncatedWithoutACopyIsSavedFromItsCapture`, in 4 to 31 of 100 runs, when it truncated the log after 100 kB had been committed.
 
-**How it shows.** A log is truncated just after a request arrives. The request saves the requested generation, but also matches the next one, although
-`docs/fleet.md` says that a later generation does not count. Nothing is lost.
+**How it showed.** A log was truncated just after a request arrived. The request saved the requested generation, but also matched the next one.
 
-**Cause,** from the code. A generation's creation time is the last time at which a read saw its predecessor intact (`intact_system_time`). Without such a read since the
-request, the new generation looks older than the request.
+**Cause.** The first guess was that no read had seen the log intact since the request. But a request starts such a read at once. The agent dates the next generation by that
+read, on the precise clock, and the request then took the earlier of this date and the modification time, as it must for a copied file. The kernel dates a write by its last tick,
+so a write within 4 ms of the request looked older than the request. On FAT that window was 2 s.
 
-**Test.** None now. `truncate_requested_log()` waits for 2 MB, which avoids this window in four tests; an independent check judged that weaker. The fix should restore 100 kB.
+**Fix.** A log's modification time counts only if it is more than 2 s before its creation. A truncation between the request and the end of its first read still selects both
+generations, since it may have preceded the request.
+
+**Tests.** `RequestTableTest.GenerationAfterTheRequestMayHaveAnEarlierCoarseModificationTime`. `truncate_requested_log()` waits for 100 kB again.

@@ -174,6 +174,27 @@ std::string merge_globs(const std::vector<std::string>& globs) {
   }
 }
 
+// Release 0.2 compares a glob with the path only if it has a slash. No path starts with one, so it
+// is harmless as a further choice for the first character.
+void add_path_globs(std::string_view glob, std::vector<std::string>& results) {
+  if (glob.empty()) return;
+  const std::size_t end = std::min(skip_element(glob, 0), glob.size());
+  const std::string_view rest = glob.substr(end);
+  if (glob.find('/') != kNoIndex) {
+    results.emplace_back(glob);
+  } else if (glob[0] == '*') {
+    results.push_back(fmt::format("[!/]{}", glob));
+    add_path_globs(rest, results);
+  } else if (glob[0] == '?') {
+    results.push_back(fmt::format("[!/]{}", rest));
+  } else if (glob[0] == '[' && end > 1) {
+    const std::size_t index = end - (glob[end - 2] == '-' ? 2 : 1);
+    results.push_back(fmt::format("{}/{}", glob.substr(0, index), glob.substr(index)));
+  } else {
+    results.push_back(fmt::format("[/\\{}]{}", glob[end - 1], rest));
+  }
+}
+
 }  // namespace
 
 PathPattern::PathPattern(const char* literal) : PathPattern(parse(literal).value()) {}
@@ -213,6 +234,17 @@ Expected<PathPattern> PathPattern::parse(std::string_view text) {
   return pattern;
 }
 
+PathPattern PathPattern::from_glob(std::string_view text) {
+  PathPattern pattern;
+  pattern.text_ = text;
+  pattern.globs_.push_back(parse_glob(text));
+  return pattern;
+}
+
+bool PathPattern::Glob::has_wildcard() const {
+  return text.find_first_of("*?[", text.starts_with("**/") ? 3 : 0) != kNoIndex;
+}
+
 bool PathPattern::Glob::matches_path(const std::string& path) const {
   // For a path without a slash, npos + 1 is 0.
   return ::fnmatch(text.c_str(), &path[is_anchored ? 0 : path.rfind('/') + 1], 0) == 0;
@@ -239,9 +271,7 @@ bool PathPattern::matches_file_explicitly(const std::string& path) const {
 
 bool PathPattern::matches_file(const std::string& path) const {
   return matches_file_explicitly(path) || std::ranges::any_of(globs_, [&](const Glob& glob) {
-           const std::size_t name_index = glob.text.starts_with("**/") ? 3 : 0;
-           return glob.text.find_first_of("*?[", name_index) == kNoIndex &&
-                  glob.matches_parent(path);
+           return !glob.has_wildcard() && glob.matches_parent(path);
          });
 }
 
@@ -252,6 +282,20 @@ bool PathPattern::may_match_below(std::string_view directory) const {
         wildcard_index == kNoIndex ? glob.text + '/' : glob.text.substr(0, wildcard_index);
     return !glob.is_anchored || prefix.starts_with(directory) || directory.starts_with(prefix);
   });
+}
+
+std::vector<std::string> PathPattern::list_equivalent_globs(bool is_explicit) const {
+  std::vector<std::string> results;
+  for (const Glob& glob : globs_) {
+    if (!glob.needs_directory)
+      glob.is_anchored ? add_path_globs(glob.text, results) : results.push_back(glob.text);
+    if (!glob.needs_directory && (is_explicit || glob.has_wildcard())) continue;
+    // In a base name, an inner * must not match a slash, which one glob cannot express.
+    if (is_explicit && !glob.is_anchored && glob.text.find('*', 1) < glob.text.size() - 1) continue;
+    results.push_back(glob.text + "/*");
+    if (!glob.is_anchored) results.push_back("*/" + results.back());
+  }
+  return results;
 }
 
 std::string PathPattern::make_covering_glob() const {

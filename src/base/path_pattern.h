@@ -19,6 +19,9 @@ class PathPattern {
   // Fails with kInvalidArgument, naming the construct, if `text` would not match what it seems to.
   static Expected<PathPattern> parse(std::string_view text);
 
+  // Reads `text` without any expansion or check, as release 0.2 did.
+  static PathPattern from_glob(std::string_view text);
+
   // Tests one directory entry, without its parents. `path` has no final slash.
   [[nodiscard]] bool matches_entry(const std::string& path, bool is_directory) const;
   // Also true below a directory that the pattern names with a final slash or without a wildcard.
@@ -30,6 +33,8 @@ class PathPattern {
   // One fnmatch(3) pattern for the base name or, with a slash, the path, as release 0.2 reads it.
   // It is the text itself if that needs no expansion, and may otherwise match further files.
   [[nodiscard]] std::string make_covering_glob() const;
+  // Such patterns that together match what matches_file() does, or matches_file_explicitly().
+  [[nodiscard]] std::vector<std::string> list_equivalent_globs(bool is_explicit) const;
   [[nodiscard]] const std::string& get_text() const { return text_; }
 
  private:
@@ -38,6 +43,7 @@ class PathPattern {
     bool is_anchored = false;  // Applies to the path instead of the base name.
     bool needs_directory = false;
 
+    [[nodiscard]] bool has_wildcard() const;
     [[nodiscard]] bool matches_path(const std::string& path) const;
     [[nodiscard]] bool matches_parent(const std::string& path) const;
   };

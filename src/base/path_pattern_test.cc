@@ -120,5 +120,24 @@ TEST(PathPatternTest, CoveringGlobStaysNarrow) {
     EXPECT_EQ(PathPattern(text).make_covering_glob(), expected_glob);
 }
 
+TEST(EquivalentGlobsTest, MatchTheSameFilesInRelease02) {
+  for (const PathPattern pattern :
+       {"*.{mp4,mkv}", "./a.mp4", "/*.mp4", "/?.mp4", "/[a-]*", "/[!b]*", "**/video/*", "**/a.mp4",
+        "video", "video/", "vid*/", "/video", "{video,audio}/*", "*"}) {
+    for (const std::string path : {"a.mp4", "b.mkv", ".mp4", "video", "video/a.mp4", "audio/b",
+                                   "x/video/a", "x/a.mp4", "videos/a", "-/b"}) {
+      for (const bool is_explicit : {false, true}) {
+        const bool is_match = std::ranges::any_of(
+            pattern.list_equivalent_globs(is_explicit), [&](const std::string& glob) {
+              return PathPattern::from_glob(glob).matches_file_explicitly(path);
+            });
+        EXPECT_EQ(is_match,
+                  is_explicit ? pattern.matches_file_explicitly(path) : pattern.matches_file(path))
+            << pattern.get_text() << " " << path;
+      }
+    }
+  }
+}
+
 }  // namespace
 }  // namespace haul

@@ -82,8 +82,9 @@ struct TruckStatus {
 // In the order of names.
 struct TruckPage {
   std::vector<TruckStatus> trucks;
-  std::optional<std::string> next;  // Empty on the last page.
-  HAUL_FIELDS(trucks, next)
+  std::optional<std::string> next;                // Empty on the last page.
+  std::uint64_t fleet_configuration_version = 0;  // The highest of any truck, on any page.
+  HAUL_FIELDS(trucks, next, fleet_configuration_version)
 };
 
 // The trucks of all servers that answered.

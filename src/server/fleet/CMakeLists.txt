@@ -1,1 +1,3 @@
+find_package(tomlplusplus REQUIRED)
 add_layer(DEPENDS haul_server_api haul_upload_compression)
+target_link_libraries(haul_server_fleet PRIVATE tomlplusplus::tomlplusplus)

@@ -3,6 +3,7 @@
 
 #include <mutex>
 
+#include "server/api/protocol.h"
 #include "server/fleet/order_documents.h"
 
 namespace haul::fleet {
@@ -24,6 +25,8 @@ class OrderIndex {
       const std::string& truck) const;
   [[nodiscard]] std::vector<upload::DocumentVersion> list_latest_versions(
       const std::string& truck) const;
+  // Adds the latest versions, and corrects what the truck cannot know about its configurations.
+  void annotate_truck(admin::TruckStatus& truck) const;
 
  private:
   struct Request {
@@ -32,12 +35,14 @@ class OrderIndex {
   };
   using OpenRequests = std::map<std::uint64_t, Request>;  // The oldest first, with expired ones.
 
+  void publish_order(const OrderKey& key, const Document& document);
   void publish_requests(const std::string& truck);
 
   mutable std::mutex mutex_;
   // By truck. Those of the fleet are under the empty name.
   std::map<std::string, std::map<upload::DocumentKind, upload::TruckDocumentPtr>> documents_;
   std::map<std::string, std::map<upload::DocumentKind, std::uint64_t>> latest_versions_;
+  std::map<std::pair<std::string, upload::DocumentKind>, std::string> warnings_;
   std::map<std::string, OpenRequests> requests_;
   bool is_suspended_ = false;
 };

@@ -151,8 +151,9 @@ void OrderService::set_configuration(const std::string& truck, const std::string
     if (!previous) return callback(previous);
     Document document = make_order(make_configuration_key(truck), text, read_clock_().time);
     // A truck would keep the first of two concurrent writes with one version, and servers either.
-    document.version =
-        replicator_.select_unique_version(std::max(document.version, reported_version + 1));
+    // The version after the previous one is that of its translation.
+    document.version = replicator_.select_unique_version(
+        std::max({document.version, previous->version + 2, reported_version + 2}));
     write_orders({document},
                  bind_value(callback, admin::Configuration{truck, document.version, text}));
   });
@@ -180,7 +181,9 @@ void OrderService::deliver_certificates(const std::vector<tls::VerifiedCertifica
     documents.push_back(make_order({DocumentKind::kCertificate, identity.name}, pem,
                                    absl::FromUnixSeconds(identity.not_before)));
     const DocumentPtr previous = table_.find_document(documents.back().key);
+    // No valid certificate starts in the future, so such a version is or follows a forged one.
     if (previous && previous->content != documents.back().content &&
+        std::cmp_less_equal(previous->version / 1000, absl::ToUnixSeconds(read_clock_().time)) &&
         std::cmp_greater(previous->version / 1000, identity.not_before)) {
       return callback(make_error(
           ErrorCause::kInvalidArgument,

@@ -255,6 +255,8 @@ TEST_F(OrderServiceTest, AnOlderCertificateReplacesNoNewerOne) {
   EXPECT_TRUE(deliver(2000));
   EXPECT_FALSE(deliver(1999));
   EXPECT_TRUE(deliver(2001));
+  EXPECT_TRUE(deliver(absl::ToUnixSeconds(wall_time_) + 86'400));  // As a forged order would.
+  EXPECT_TRUE(deliver(2002));
 }
 
 TEST_F(OrderServiceTest, ALaterConfigurationWinsAtAStaleServerWithASlowClock) {

@@ -168,6 +168,7 @@ admin::TruckPage TruckRegistry::list_trucks(const std::string& after, std::size_
   admin::TruckPage page;
   limit = std::clamp<std::size_t>(limit, 1, kPageSize);
   const std::lock_guard lock(mutex_);
+  page.fleet_configuration_version = fleet_configuration_version_;
   auto entry = entries_.upper_bound(after);
   for (std::size_t size = 0;
        entry != entries_.end() && page.trucks.size() < limit && size < kMaxPageBytes; ++entry) {
@@ -206,14 +207,10 @@ std::size_t TruckRegistry::get_truck_count() const {
 
 std::uint64_t TruckRegistry::find_configuration_version(const std::string& truck,
                                                         const admin::TruckPage& page) const {
-  const auto kind = truck.empty() ? upload::DocumentKind::kFleetConfiguration
-                                  : upload::DocumentKind::kTruckConfiguration;
-  const tls::UnixTime now = read_time_ms() / 1000;
-  const std::lock_guard lock(mutex_);
-  std::uint64_t version = truck.empty() ? fleet_configuration_version_ : 0;
-  for (const admin::TruckStatus& status : page.trucks)
-    version = std::max(version, find_reported_version(status.report, kind, now));
-  return version;
+  if (truck.empty()) return page.fleet_configuration_version;
+  if (page.trucks.empty()) return 0;
+  return find_reported_version(page.trucks.front().report,
+                               upload::DocumentKind::kTruckConfiguration, read_time_ms() / 1000);
 }
 
 Expected<> TruckRegistry::load_snapshot(const std::filesystem::path& path, tls::UnixTime now) {

@@ -29,6 +29,8 @@ admin::TruckPage merge_pages(std::vector<admin::TruckPage> pages, tls::UnixTime 
   admin::TruckPage result;
   for (const admin::TruckPage& page : pages) {
     if (page.next && (!result.next || *page.next < *result.next)) result.next = page.next;
+    result.fleet_configuration_version =
+        std::max(result.fleet_configuration_version, page.fleet_configuration_version);
   }
   std::map<std::string, admin::TruckStatus> trucks;
   for (admin::TruckPage& page : pages) {
@@ -106,7 +108,6 @@ void FleetView::list_trucks(const admin::TrucksRequest& request,
   peers_.send_query(servers, encode_tagged(PeerQuery(query)), std::move(handle_answers));
 }
 
-// The first page suffices for the fleet: if there are more, this server has many reports itself.
 void FleetView::find_configuration_version(const std::string& truck,
                                            std::function<void(std::uint64_t)> callback) const {
   list_trucks({.truck = truck.empty() ? std::nullopt : std::optional(truck)},
@@ -118,7 +119,7 @@ void FleetView::find_configuration_version(const std::string& truck,
 admin::TruckPage FleetView::annotate_page(admin::TruckPage page) const {
   for (admin::TruckStatus& truck : page.trucks) {
     truck.is_revoked = trucks_.is_revoked(truck);
-    truck.latest_documents = orders_.list_latest_versions(truck.name);
+    orders_.annotate_truck(truck);
   }
   return page;
 }

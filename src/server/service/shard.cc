@@ -50,6 +50,10 @@ upload::ServerHooks Shard::make_hooks(const Environment& environment) {
       .handle_heartbeat = std::bind_front(&TruckRegistry::record_heartbeat, &trucks),
       .list_documents =
           std::bind_front(&fleet::OrderIndex::list_documents, &fleet.get_order_index()),
+      .is_plausible_version =
+          [&trucks](std::uint64_t version) {
+            return is_plausible_version(version, trucks.read_time_ms() / 1000);
+          },
       .accept_document = std::bind_front(&ListingService::accept_document, &fleet.get_listings()),
       .handle_truck_report = std::bind_front(&TruckRegistry::record_report, &trucks),
       .find_highest_stamp = std::bind_front(&TruckRegistry::find_highest_stamp, &trucks),

@@ -30,6 +30,8 @@ constexpr unsigned kMaxSingleRunUploadOnlyCount = 40;
 // From this count on, the control connection waits longer for its SYN-ACK.
 constexpr unsigned kLongTimeoutUploadOnlyCount = 10;
 constexpr Duration kInstallationRetryInterval = 1h;
+// The first ordinal that the servers grant under any name.
+constexpr std::uint64_t kFirstSessionNumber = std::uint64_t{1} << 31;
 
 }  // namespace
 
@@ -53,7 +55,9 @@ RemoteControl::RemoteControl(SpoolContext& context, const AgentEnvironment& envi
                  restart_channel();
                });
              }),
-      lister_(context.store.get_state().documents.listing_order_version) {}
+      lister_(context.store.get_state().documents.listing_order_version) {
+  context_.requests.set_may_have_predecessor(!context.store.get_state().truck.has_subscribed);
+}
 
 void RemoteControl::restart_channel() {
   const AgentConfig& config = context_.config;
@@ -160,7 +164,9 @@ void RemoteControl::check_first_subscription() {
     update_documents();
     is_finished = false;
   }
-  if (is_finished) context_.store.edit_truck_state().has_subscribed = true;
+  if (!is_finished) return;
+  context_.store.edit_truck_state().has_subscribed = true;
+  if (!context_.requests.has_open_request()) context_.requests.set_may_have_predecessor(false);
 }
 
 void RemoteControl::update_permissions() {
@@ -266,8 +272,10 @@ void RemoteControl::handle_reservation(const upload::UploadReply& reply) {
     if (reserved != nullptr) context_.instances.set_epoch(reserved->ordinal.get_epoch());
   } else if (reserved == nullptr) {
     stamper_.handle_refusal(context_.now);
-  } else if (stamper_.handle_grant(context_.now, reserved->ordinal.value)) {
-    repeat_updates();
+  } else {
+    if (reserved->ordinal.value <= kFirstSessionNumber)
+      context_.requests.set_may_have_predecessor(false);
+    if (stamper_.handle_grant(context_.now, reserved->ordinal.value)) repeat_updates();
   }
 }
 
@@ -295,7 +303,7 @@ void RemoteControl::skip_superseded_certificate() {
 
 void RemoteControl::install_certificate() {
   const control::SettingsSlot::Text& certificate = trial_.get_confirmed_certificate();
-  if (certificate.content.empty() || certificate.version <= installed_version_ ||
+  if (certificate.content.empty() || certificate.version == installed_version_ ||
       context_.now < installation_time_)
     return;
   installation_time_ = kNever;

@@ -16,6 +16,8 @@ namespace {
 // A server that is behind may omit a request for a while, so unlisted ones keep their progress.
 constexpr std::size_t kMaxRecordCount = 2 * upload::kMaxOpenRequestCount;
 constexpr Duration kServerTimeTolerance = 2s;
+// FAT rounds a modification time down to 2 s, and other file systems to the kernel's tick.
+constexpr Duration kMaxTimestampLag = 2s;
 // Per request. Bounds the state, since a file also counts as open until its first inspection.
 constexpr std::size_t kMaxOpenFileCount = 256;
 
@@ -57,12 +59,20 @@ bool has_open_file(const RequestRecord& record, const SpoolFileView& file) {
   return std::ranges::count(record.open_files, get_identity(file)) > 0;
 }
 
+// A copy may keep an older modification time. But the agent dates the start of a log's generation
+// by the precise clock, which is ahead of the time that a file system gives to a later write.
+std::int64_t find_creation_time_ns(const SpoolFileView& file) {
+  if (file.birth_time_ns == 0) return file.modification_time_ns;
+  const bool is_copy = Duration(file.modification_time_ns) <
+                       Duration(file.birth_time_ns) - (file.log_number ? kMaxTimestampLag : 0s);
+  return is_copy ? file.modification_time_ns : file.birth_time_ns;
+}
+
 bool has_matching_dates(const RequestRecord& record, const SpoolFileView& file,
                         const Clocks& clocks) {
   const upload::FileRequest& request = record.request;
   const std::int64_t time_ns = file.modification_time_ns;
-  const std::int64_t creation_time_ns =
-      file.birth_time_ns == 0 ? time_ns : std::min(file.birth_time_ns, time_ns);
+  const std::int64_t creation_time_ns = find_creation_time_ns(file);
   // The run time or a server must agree, so that a jump of the system clock excludes no older file.
   const Duration file_age =
       clocks.system_time - Duration(std::max<std::int64_t>(creation_time_ns, 0));
@@ -123,14 +133,35 @@ bool is_match(const RequestRecord& record, const SpoolFileView& file, const Cloc
           (file.name != file.path && matches_request(record, file.name)));
 }
 
-bool waits_for_directory(const RequestRecord& record, std::uint64_t present_file_count,
+void inherit_progress(RequestRecord& record, const upload::RequestReport& progress) {
+  record.matched_file_count = progress.matched_file_count;
+  record.matched_bytes = progress.matched_bytes;
+  record.saved_file_count = progress.saved_file_count;
+  record.is_inherited = true;
+}
+
+bool misses_file(const RequestRecord& record, const UnsavedFiles& files) {
+  return record.matched_file_count > record.saved_file_count + files.file_count;
+}
+
+// The state that has started the request may be on a volume that is not yet mounted.
+bool waits_for_other_state(const RequestRecord& record, const UnsavedFiles& files,
+                           const Clocks& clocks, bool may_have_predecessor) {
+  const bool has_no_match =
+      record.matched_file_count + record.saved_file_count + files.file_count == 0;
+  return (record.is_inherited ? misses_file(record, files)
+                              : may_have_predecessor && has_no_match) &&
+         clocks.run_time < Duration(record.arrival_run_time_ns) + kMountTimeout;
+}
+
+bool waits_for_directory(const RequestRecord& record, const UnsavedFiles& files,
                          const UnreadDirectory& directory) {
-  const bool misses_file = record.matched_file_count > record.saved_file_count + present_file_count;
   // The start of the absence is known only to the second.
   const bool was_running =
       directory.absence_start_time >= Duration(record.arrival_run_time_ns) - 2s;
   return (directory.is_awaited && may_have_unseen_match(record, directory)) ||
-         (misses_file && was_running && record.get_pattern().may_match_below(directory.path));
+         (misses_file(record, files) && was_running &&
+          record.get_pattern().may_match_below(directory.path));
 }
 
 // Returns true if the request need not wait for the log.
@@ -211,6 +242,8 @@ Expected<> RequestTable::set_requests(const upload::TruckDocument& document, con
                        .arrival_system_time_ns = clocks.system_time.count(),
                        .arrival_run_time_ns = clocks.run_time.count(),
                        .arrival_bound_ns = compute_arrival_bound(clocks)});
+    const auto progress = std::ranges::find(list->progress, request.id, &upload::RequestReport::id);
+    if (progress != list->progress.end()) inherit_progress(records.back(), *progress);
   }
   while (records.size() > kMaxRecordCount) {
     records.erase(std::ranges::find(records, false, &RequestRecord::is_listed));
@@ -278,9 +311,9 @@ bool RequestTable::update_progress(const SpoolWalker& walker, bool is_complete,
                                                   files.file_count + absent_count);
     }
     const bool is_final =
-        is_complete &&
+        is_complete && !waits_for_other_state(record, files, clocks, may_have_predecessor_) &&
         !std::ranges::any_of(unread_directories, [&](const UnreadDirectory& directory) {
-          return waits_for_directory(record, files.file_count, directory);
+          return waits_for_directory(record, files, directory);
         });
     update_open_files(record, files, is_final);
     if (is_final) count_missing_logs(record, files);
@@ -302,6 +335,7 @@ bool RequestTable::update_progress(const SpoolWalker& walker, bool is_complete,
     spdlog::info("finished the request id={:016x} matched_file_count={} saved_file_count={}",
                  record.request.id, record.matched_file_count, record.saved_file_count);
   }
+  may_have_predecessor_ &= has_open_request();
   return has_ended;
 }
 

@@ -9,6 +9,9 @@
 
 namespace haul::control {
 
+// In run time: how long a request waits for a volume that is not mounted.
+inline constexpr Duration kMountTimeout = 10min;
+
 struct Clocks {
   Duration system_time{};  // Since 1970, on the clock that dates the files. It may jump.
   Duration run_time{};     // Monotonic, and summed over all runs.
@@ -82,6 +85,7 @@ struct RequestRecord {
   // Keeps the files of another card from replacing those of an absent one in the counts.
   std::vector<VolumeProgress> volumes;
   bool has_named_file = false;  // It has matched a file whose path is the text of its pattern.
+  bool is_inherited = false;    // Its first counts are those that another state has reported.
   mutable PatternCache pattern_cache;
 
   // Matches nothing if the request is from release 0.2, and its pattern is now refused.
@@ -90,7 +94,7 @@ struct RequestRecord {
 
   HAUL_FIELDS(request, arrival_system_time_ns, arrival_run_time_ns, is_listed, is_done,
               saved_file_count, saved_bytes, matched_file_count, matched_bytes, arrival_bound_ns,
-              logs, open_files, lost_log_count, volumes, has_named_file)
+              logs, open_files, lost_log_count, volumes, has_named_file, is_inherited)
   bool operator==(const RequestRecord&) const = default;
 };
 
@@ -109,6 +113,9 @@ class RequestTable {
  public:
   explicit RequestTable(RequestState state) : state_(std::move(state)) {}
 
+  // While it is set, and until no request is open, another state of this truck may have received
+  // the requests without having reported them.
+  void set_may_have_predecessor(bool is_possible) { may_have_predecessor_ = is_possible; }
   // Fails if `document` is not a valid RequestList.
   Expected<> set_requests(const upload::TruckDocument& document, const Clocks& clocks);
   [[nodiscard]] bool is_requested(const SpoolFileView& file, const Clocks& clocks) const;
@@ -128,6 +135,7 @@ class RequestTable {
 
  private:
   RequestState state_;
+  bool may_have_predecessor_ = false;
 };
 
 }  // namespace haul::control

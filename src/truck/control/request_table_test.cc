@@ -171,5 +171,24 @@ TEST_F(RequestTableTest, EscapedPatternMatchesOneName) {
   EXPECT_FALSE(is_requested(R"(a\*.mp4)", 1h));
 }
 
+TEST_F(RequestTableTest, GenerationAfterTheRequestMayHaveAnEarlierCoarseModificationTime) {
+  ASSERT_TRUE(set_requests({{1, "*"}}));
+  SpoolFileView log{name_, name_, 1, Duration(100h - 3ms).count(), Duration(100h + 1ms).count()};
+  log.log_number = 1;
+  EXPECT_FALSE(table_.is_requested(log, {100h + 1s, 1h + 1s}));
+  log.modification_time_ns = Duration(99h).count();  // A copy of older lines.
+  EXPECT_TRUE(table_.is_requested(log, {100h + 1s, 1h + 1s}));
+}
+
+TEST_F(RequestTableTest, RequestThatAnotherStateHasStartedWaitsForItsFiles) {
+  const upload::RequestList list{{{1, "*"}}, {{1, 3, 30, 1}}};
+  ASSERT_TRUE(
+      table_.set_requests({{upload::DocumentKind::kRequests, 1}, encode_tagged(list)}, clocks_));
+  EXPECT_FALSE(update_progress({}));
+  clocks_.run_time += kMountTimeout;
+  EXPECT_TRUE(update_progress({}));
+  EXPECT_THAT(table_.list_reports(), testing::ElementsAre(RequestReport{1, 3, 30, 1, true}));
+}
+
 }  // namespace
 }  // namespace haul::control

@@ -109,7 +109,7 @@ void SettingsTrial::forget_truck_documents() {
 
 void SettingsTrial::add_document(const upload::TruckDocument& document) {
   const auto slot = std::ranges::find(slots_, document.id.kind, &SettingsSlot::kind);
-  if (slot == slots_.end() || !supersedes_version(document.id, slot->latest.version)) return;
+  if (slot == slots_.end() || document.id.version == slot->latest.version) return;
   // It has arrived over a connection that was made under its predecessor.
   if (slot->state == State::kOnTrial) confirm_trial(*slot);
   *slot = {.kind = slot->kind,

@@ -69,7 +69,7 @@ class SettingsTrial {
   Expected<> apply_stored_documents(TimePoint now, bool resumes_trial, bool may_suspend = true);
   // Forgets the documents that were addressed to the truck's previous name.
   void forget_truck_documents();
-  // Ignores other kinds, and a version that is not above the latest.
+  // Ignores other kinds, and the latest version. The server decides whether to send a lower one.
   void add_document(const upload::TruckDocument& document);
   // Counts a pending or failed certificate as applied, without using it, if `is_superseded`.
   void skip_superseded_certificate(const std::function<bool(const std::string&)>& is_superseded);

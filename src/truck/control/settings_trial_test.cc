@@ -70,11 +70,18 @@ class SettingsTrialTest : public testing::Test {
   std::optional<SettingsTrial> trial_;
 };
 
-TEST_F(SettingsTrialTest, ConfirmedDocumentSurvivesARestartAndAnOlderVersion) {
+TEST_F(SettingsTrialTest, ConfirmedDocumentSurvivesARestartAndItsRepetition) {
   send_document(2, "new");
   restart_agent();
-  send_document(1, "old");
+  send_document(2, "other");
   EXPECT_EQ(applied_.fleet_configuration, "new");
+  EXPECT_EQ(describe_fleet_report(), "2 applied, applied 2");
+}
+
+TEST_F(SettingsTrialTest, ServerReplacesTheHighestVersion) {
+  send_document(UINT64_MAX, "forged");
+  send_document(2, "real");
+  EXPECT_EQ(applied_.fleet_configuration, "real");
   EXPECT_EQ(describe_fleet_report(), "2 applied, applied 2");
 }
 

@@ -68,6 +68,8 @@ struct TruckDocument {
   DocumentVersion id;
   Buffer content;
   std::optional<ReportStamp> stamp;  // Only of a listing.
+  // Of a configuration whose rules an agent of release 0.2 would misread; otherwise null.
+  std::shared_ptr<const TruckDocument> translation;
   bool operator==(const TruckDocument&) const = default;
 };
 
@@ -98,11 +100,25 @@ struct FileRequest {
   bool operator==(const FileRequest&) const = default;
 };
 
+// Reported for each request of the truck's RequestList.
+struct RequestReport {
+  std::uint64_t id = 0;
+  std::uint64_t matched_file_count = 0;  // The saved ones included.
+  std::uint64_t matched_bytes = 0;
+  std::uint64_t saved_file_count = 0;
+  bool is_done = false;  // No matching file waits any longer.
+
+  HAUL_FIELDS(id, matched_file_count, matched_bytes, saved_file_count, is_done)
+  bool operator==(const RequestReport&) const = default;
+};
+
 // Every open request. One that is absent is finished, cancelled or expired; it returns if the
 // server had only not yet heard of it.
 struct RequestList {
   std::vector<FileRequest> requests;
-  HAUL_FIELDS(requests)
+  // As last reported, for an agent without a record of them. The version does not cover it.
+  std::vector<RequestReport> progress;
+  HAUL_FIELDS(requests, progress)
 };
 
 struct SpoolEntry {

@@ -48,18 +48,6 @@ struct DocumentReport {
   bool operator==(const DocumentReport&) const = default;
 };
 
-// Reported for each request of the truck's RequestList.
-struct RequestReport {
-  std::uint64_t id = 0;
-  std::uint64_t matched_file_count = 0;  // The saved ones included.
-  std::uint64_t matched_bytes = 0;
-  std::uint64_t saved_file_count = 0;
-  bool is_done = false;  // No matching file waits any longer.
-
-  HAUL_FIELDS(id, matched_file_count, matched_bytes, saved_file_count, is_done)
-  bool operator==(const RequestReport&) const = default;
-};
-
 // Totals count from the start of the truck's process. All strings are untrusted text.
 struct TruckReport {
   std::uint64_t backlog_file_count = 0;

@@ -18,16 +18,25 @@ void DocumentExchange::compare_stamp(const std::optional<ReportStamp>& stamp, Bu
   append_frame(output, ServerMessage(HighestStamp{highest_stamp}));
 }
 
+// Restored servers may have lost a higher order, and a stolen server key may have forged one. A
+// further listing does no harm, and a truck compares certificates itself.
+bool DocumentExchange::replaces_higher_version(DocumentKind kind,
+                                               std::uint64_t held_version) const {
+  return accepts_stamps_ &&
+         (kind == DocumentKind::kListingOrder || kind == DocumentKind::kCertificate ||
+          (hooks_.is_plausible_version && !hooks_.is_plausible_version(held_version)));
+}
+
 void DocumentExchange::send_documents(Buffer& output) {
   if (!std::exchange(is_changed_, false) || !hooks_.list_documents) return;
-  for (const TruckDocumentPtr& document : hooks_.list_documents(truck_)) {
-    std::uint64_t& held_version = held_versions_[document->id.kind];
-    // Restored servers may have lost a higher order, and a further listing does no harm.
-    const bool is_lower_listing_order = accepts_stamps_ &&
-                                        document->id.kind == DocumentKind::kListingOrder &&
-                                        document->id.version < held_version;
-    if (!supersedes_version(document->id, held_version) && !is_lower_listing_order) continue;
-    held_version = document->id.version;
+  for (TruckDocumentPtr document : hooks_.list_documents(truck_)) {
+    if (!accepts_stamps_ && document->translation) document = document->translation;
+    const auto [kind, version] = document->id;
+    std::uint64_t& held_version = held_versions_[kind];
+    if (version == held_version || !(supersedes_version(document->id, held_version) ||
+                                     replaces_higher_version(kind, held_version)))
+      continue;
+    held_version = version;
     for (DocumentPart& part : split_document(*document)) {
       append_frame(output, ServerMessage(std::move(part)));
     }

@@ -27,13 +27,15 @@ class DocumentExchange {
   Expected<> handle_part(const DocumentPart& part, std::size_t max_buffered_bytes, Buffer& output);
 
  private:
+  [[nodiscard]] bool replaces_higher_version(DocumentKind kind, std::uint64_t held_version) const;
+
   const ServerHooks& hooks_;
   std::string truck_;
   std::size_t& buffered_bytes_;
   std::map<DocumentKind, std::uint64_t> held_versions_;
   DocumentAssembler assembler_;
-  ReportStamp carried_stamp_;  // The highest on this connection, in either direction.
-  bool accepts_stamps_ = false;
+  ReportStamp carried_stamp_;    // The highest on this connection, in either direction.
+  bool accepts_stamps_ = false;  // False for an agent of release 0.2.
   bool is_changed_ = false;
   bool is_discarding_ = false;
 };

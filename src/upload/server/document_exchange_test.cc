@@ -59,6 +59,21 @@ TEST_F(DocumentExchangeTest, SendsOnlyWhatSupersedesTheHeldVersions) {
   EXPECT_THAT(receive_documents(), ElementsAre(requests_));
 }
 
+TEST_F(DocumentExchangeTest, ReplacesAHigherConfigurationOnlyIfItsVersionIsImplausible) {
+  hooks_.is_plausible_version = [](std::uint64_t version) { return version < 100; };
+  exchange_.handle_subscription({{requests_.id, {configuration_.id.kind, 99}}, true});
+  EXPECT_THAT(receive_documents(), IsEmpty());
+  exchange_.handle_subscription({{requests_.id, {configuration_.id.kind, UINT64_MAX}}, true});
+  EXPECT_THAT(receive_documents(), ElementsAre(configuration_));
+  EXPECT_THAT(receive_documents(), IsEmpty());
+}
+
+TEST_F(DocumentExchangeTest, ReplacesAHigherCertificate) {
+  configuration_.id.kind = DocumentKind::kCertificate;
+  exchange_.handle_subscription({{requests_.id, {DocumentKind::kCertificate, 6}}, true});
+  EXPECT_THAT(receive_documents(), ElementsAre(configuration_));
+}
+
 TEST_F(DocumentExchangeTest, DiscardsADocumentAboveTheMemoryLimitAndAcceptsItsRepetition) {
   EXPECT_FALSE(send_listing(10'000));
   EXPECT_EQ(buffered_bytes_, 0U);

@@ -9,13 +9,13 @@ constexpr std::size_t kMaxPatternCount = 1024;
 
 }  // namespace
 
-Expected<> IgnoreList::add_pattern(std::string_view text) {
+Expected<> IgnoreList::add_pattern(std::string_view text, const PatternParser& parse) {
   if (entries_.size() == kMaxPatternCount) {
     return make_error(ErrorCause::kInvalidArgument,
                       "the pattern {:?} exceeds the limit of {} patterns", text, kMaxPatternCount);
   }
   const bool is_negated = text.starts_with('!');
-  return PathPattern::parse(text.substr(is_negated ? 1 : 0)).map([&](PathPattern pattern) {
+  return parse(text.substr(is_negated ? 1 : 0)).map([&](PathPattern pattern) {
     entries_.push_back({std::move(pattern), is_negated});
   });
 }

@@ -1,6 +1,7 @@
 // The files and directories that the agent leaves alone, written as in .gitignore.
 #pragma once
 
+#include <functional>
 #include <string>
 #include <vector>
 
@@ -8,10 +9,12 @@
 
 namespace haul::agent {
 
+using PatternParser = std::function<Expected<PathPattern>(std::string_view)>;
+
 class IgnoreList {
  public:
   // Fails with ErrorCause::kInvalidArgument for a pattern that would not match what it seems to.
-  Expected<> add_pattern(std::string_view text);
+  Expected<> add_pattern(std::string_view text, const PatternParser& parse = PathPattern::parse);
   // The last matching pattern decides. The caller does not descend into an ignored directory.
   [[nodiscard]] bool is_ignored(const std::string& path, bool is_directory) const;
 

@@ -396,9 +396,7 @@ class RequestedLogTest : public RemoteControlTest {
   }
   void truncate_requested_log(bool makes_copy) {
     send_requests({{1, "engine.log"}});
-    // A read must see the log intact after the request, or the next generation may be older than
-    // it.
-    run_until_committed(2'000'000);
+    run_until_committed(100'000);
     if (makes_copy) spool_.write_file("engine.log.1", content_);
     std::filesystem::resize_file(spool_.directory / "engine.log", 0);
     writer_ << "line" << std::flush;

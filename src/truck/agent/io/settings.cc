@@ -33,7 +33,7 @@ void read_link_policy(config::Table table, Rule& rule) {
   }
 }
 
-void read_rules(config::Table root, RuleSet& rules) {
+void read_rules(config::Table root, const PatternParser& parse_pattern, RuleSet& rules) {
   const std::vector<config::Table> tables = root.get_tables("rule");
   if (tables.size() > kMaxRuleCount) {
     root.report_error("rule",
@@ -44,7 +44,7 @@ void read_rules(config::Table root, RuleSet& rules) {
     table.require_key("pattern");
     std::string text;
     table.read("pattern", text);
-    if (Expected<PathPattern> pattern = PathPattern::parse(text)) {
+    if (Expected<PathPattern> pattern = parse_pattern(text)) {
       rule.pattern = std::move(*pattern);
     } else if (table.has_key("pattern")) {
       table.report_error("pattern", pattern.error().message);
@@ -75,7 +75,8 @@ void read_ignore_patterns(config::Table spool, Settings& settings) {
   settings.spool.temporary_patterns.clear();
   spool.read("ignore", settings.ignore_patterns);
   for (const std::string& pattern : settings.ignore_patterns) {
-    const Expected<> result = settings.spool.ignore_list.add_pattern(pattern);
+    const Expected<> result =
+        settings.spool.ignore_list.add_pattern(pattern, settings.parse_pattern);
     if (!result) spool.report_error("ignore", result.error().message);
   }
 }
@@ -160,6 +161,28 @@ Expected<> check_outside_spool(const Settings& settings, const std::filesystem::
   return {};
 }
 
+// `haul fleet configure` refuses such a pattern, but release 0.2 may have stored one. It keeps its
+// meaning, since a refusal would stop the truck or drop the other rules.
+Expected<PathPattern> parse_stored_pattern(std::string_view text) {
+  return PathPattern::parse(text).value_or(PathPattern::from_glob(text));
+}
+
+Expected<> check_remote_layer(std::string_view text, const std::string& source_name,
+                              const PatternParser& parse_pattern) {
+  Settings settings{.parse_pattern = parse_pattern};
+  return config::read_config_text(text, source_name, [&](config::Table root) {
+    read_settings(root, settings);
+    for (auto [table, key] : {std::pair(root, "spool_dir"),
+                              {root, "state_dir"},
+                              {root, "credentials"},
+                              {root.get_table("spool"), "saved_dir"}}) {
+      if (table.has_key(key)) table.report_error(key, "only the truck's own file may name a path");
+    }
+    if (root.has_key("servers") && settings.servers.empty())
+      root.report_error("servers", "expected at least one server");
+  });
+}
+
 }  // namespace
 
 void read_settings(config::Table root, Settings& settings) {
@@ -188,7 +211,7 @@ void read_settings(config::Table root, Settings& settings) {
   spool.read("max_files", settings.spool.max_file_count, 1, kMaxBacklogFileCount);
   spool.read("detect_writers", settings.spool.detects_writers);
   spool.read("settle_time", settings.spool.rules.default_rule.settle_time, kMinSettleTime);
-  read_rules(root, settings.spool.rules);
+  read_rules(root, settings.parse_pattern, settings.spool.rules);
   if (settings.spool.min_free_bytes > 0 &&
       std::ranges::none_of(settings.spool.rules.rules, &Rule::is_expendable)) {
     spool.report_error("min_free_space", "has no effect without a rule with expendable = true");
@@ -216,18 +239,7 @@ Expected<std::string> read_settings_text(const SettingsSource& source) {
 }
 
 Expected<> check_fleet_config(std::string_view text, const std::string& source_name) {
-  Settings settings;
-  return config::read_config_text(text, source_name, [&](config::Table root) {
-    read_settings(root, settings);
-    for (auto [table, key] : {std::pair(root, "spool_dir"),
-                              {root, "state_dir"},
-                              {root, "credentials"},
-                              {root.get_table("spool"), "saved_dir"}}) {
-      if (table.has_key(key)) table.report_error(key, "only the truck's own file may name a path");
-    }
-    if (root.has_key("servers") && settings.servers.empty())
-      root.report_error("servers", "expected at least one server");
-  });
+  return check_remote_layer(text, source_name, PathPattern::parse);
 }
 
 Expected<Settings> load_settings(const SettingsSource& source, std::string_view file_text,
@@ -237,9 +249,11 @@ Expected<Settings> load_settings(const SettingsSource& source, std::string_view 
       {remote.fleet_configuration, "fleet configuration"},
       {remote.truck_configuration, "truck configuration"}};
   for (const auto& [text, source_name] : std::span(layers).subspan(1)) {
-    HAUL_TRY(check_fleet_config(text, source_name));
+    HAUL_TRY(check_remote_layer(text, source_name, parse_stored_pattern));
   }
   Expected<Settings> settings;
+  // The truck's file has passed without the other layers.
+  if (remote != control::RemoteSettings()) settings->parse_pattern = parse_stored_pattern;
   HAUL_TRY(config::read_config_layers(layers,
                                       [&](config::Table root) { read_settings(root, *settings); }));
   StartupSettings& startup = settings->startup;

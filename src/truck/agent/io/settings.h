@@ -31,6 +31,7 @@ struct Settings {
   std::vector<std::string> ignore_patterns;  // As written.
   LinkSettingsMap links;
   config::LogConfig log;
+  PatternParser parse_pattern = PathPattern::parse;  // For read_settings().
 };
 
 // The command line. A value here overrides the file's; `metered_links` adds to it.

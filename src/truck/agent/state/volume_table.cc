@@ -7,10 +7,10 @@
 namespace haul::agent {
 namespace {
 
-// Both in run time. An absent volume is forgotten after the first. For the second, every request
-// waits for one that is not mounted.
+using control::kMountTimeout;
+
+// In run time. An absent volume is then forgotten.
 constexpr Duration kMaxAbsenceDuration = 24h;
-constexpr Duration kMountTimeout = 10min;
 constexpr std::size_t kMaxVolumeCount = 64;
 
 }  // namespace
