@@ -21,7 +21,7 @@ slow source, and an urgent one 2 s. A copy that has refused the selected bytes t
 
 **Cost.** In a handoff, which has three sources, each range of an unsealed version is transferred twice. Elsewhere that happens only if the first source is too short.
 
-**Not covered.** [The uncommitted content may be the longer one](longer_uncommitted_fork_blocks_queries.md).
+[The uncommitted content may be the longer one](longer_uncommitted_fork_blocks_queries.md), so a query does not trust such a copy.
 
-**Tests.** `ForkTest.WipedReplicaRegainsTheCommittedContent`, `HandoffCopiesTheContentOnWhichTwoServersAgree`, `RepairUsesTheShorterCopyIfTheLongerOneNeverArrives`
+**Tests.** `ForkTest.HandoffCopiesTheContentOnWhichTwoServersAgree`, `RepairUsesTheShorterCopyIfTheLongerOneNeverArrives`
 and `RepairExtendsACopyOfTheShorterContent`.

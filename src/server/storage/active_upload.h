@@ -17,6 +17,7 @@ struct Append {
   std::unique_ptr<Sha256State> base_state;
   std::optional<PrefixDigest> end_digest;  // Set for CopyWriter::append_range().
   Attempt attempt;                         // The writer's, or the owner of a range.
+  Provenance provenance = Provenance::kConfirmed;
 };
 
 // What a CopyWriter refers to. It lasts until its last chunk is released.
@@ -45,7 +46,8 @@ struct PendingChunk {
   PrefixDigest end_digest = 0;              // If known, the prefix that it must produce.
   Attempt attempt;                          // As in Append.
   bool is_range = false;                    // From CopyWriter::append_range().
-  const Writer* source = writer.get();      // Only for comparison.
+  Provenance provenance = Provenance::kConfirmed;
+  const Writer* source = writer.get();  // Only for comparison.
 };
 
 struct ActiveUpload {

@@ -49,6 +49,8 @@ BatchPiece BatchCommitter::take_piece(BatchMember& member) {
     if (chunk->end_digest != 0) {
       piece.checkpoints.push_back({piece.size + chunk->data.size(), chunk->end_digest, piece.size});
     }
+    member.provenance = std::max(member.provenance, chunk->provenance);
+    member.ends_with_range = chunk->is_range;
     piece.size += chunk->data.size();
     piece.chunks.push_back(std::move(chunk->data));
   }
@@ -120,6 +122,9 @@ void BatchCommitter::record_piece(const BatchMember& member, const BatchPiece& p
   update_unchecked_segments(upload, piece);
   parts_.counters.committed_byte_count += piece.size;
   record.copy.state = PrefixCopy{piece.hash_state};
+  record.provenance = member.ends_with_range || piece.has_diverged
+                          ? std::max(record.provenance, member.provenance)
+                          : Provenance::kConfirmed;
   if (const auto writer_state = std::exchange(upload.writer_state, {})) {
     record.state = merge_states(record.state, *writer_state);
   }

@@ -26,6 +26,8 @@ class BatchCommitter {
     // In the order of the bytes.
     absl::InlinedVector<std::pair<std::shared_ptr<Writer>, std::uint64_t>, 1> writer_byte_counts;
     Attempt owner;  // Of the copy with these bytes, unless it already has a higher one.
+    Provenance provenance = Provenance::kConfirmed;  // The highest of the chunks.
+    bool ends_with_range = false;
   };
 
   static BatchPiece take_piece(BatchMember& member);

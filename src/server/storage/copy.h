@@ -27,10 +27,19 @@ namespace haul::storage {
 using PrefixDigest = std::uint64_t;
 PrefixDigest to_prefix_digest(const Sha256Digest& sha256);
 
+// What speaks for the bytes of a version without a Seal, which restored agent state can give two
+// contents. A repair only raises it, and a truck's append resets it. See models/provenance.m.
+enum class Provenance : std::uint8_t {
+  kConfirmed = 0,    // A truck sent them, or no source can have had another committed content.
+  kUnconfirmed = 1,  // They replace bytes that may have been lost, and a source was not compared.
+  kDisputed = 2,     // The same, and a source had another content.
+};
+
 // Consecutive bytes of a copy.
 struct CopyRange {
   SharedBytes data;
-  PrefixDigest end_digest = 0;  // Of the prefix that ends with `data`.
+  PrefixDigest end_digest = 0;                     // Of the prefix that ends with `data`.
+  Provenance provenance = Provenance::kConfirmed;  // Only for CopyWriter::append_range().
 };
 
 struct NoCopy {

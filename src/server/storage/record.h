@@ -13,6 +13,7 @@ struct UploadRecord {
   std::int64_t update_unix_seconds = 0;  // When the copy last grew. Never used for ordering.
   // The store's uptime at which the state's AgeMarker had age 0. Negative for an earlier time.
   std::int64_t age_anchor_ns = 0;
+  Provenance provenance = Provenance::kConfirmed;  // Of `copy`.
 
   // The attempt that owns the stored bytes. Without any, it is the latest one.
   [[nodiscard]] Attempt find_copy_owner() const {

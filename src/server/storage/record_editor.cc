@@ -307,6 +307,7 @@ void RecordEditor::free_copy(ActiveUpload& upload, StoredRecord stored, DropReas
   }
   stored.copy_id = stored.padding_bytes = 0;
   stored.record.copy = {};
+  stored.record.provenance = Provenance::kConfirmed;
   uploads_.write_record(upload, std::move(stored));
   const bool is_removal = reason == DropReason::kRemoved;
   Error error{is_removal ? ErrorCause::kRemoved : ErrorCause::kCancelled};

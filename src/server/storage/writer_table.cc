@@ -39,7 +39,8 @@ class WriterTable::Handle final : public CopyWriter {
                                  std::nullopt, writer_->attempt});
   }
   void append_range(std::uint64_t offset, CopyRange range, const Attempt& owner) override {
-    table_.append_data(writer_, {offset, std::move(range.data), nullptr, range.end_digest, owner});
+    table_.append_data(writer_, {offset, std::move(range.data), nullptr, range.end_digest, owner,
+                                 range.provenance});
   }
   void flush_data() override { table_.flush_data(*writer_); }
 
@@ -242,7 +243,7 @@ std::uint64_t WriterTable::accept_data(const std::shared_ptr<Writer>& writer, Ap
   append.data.view = append.data.view.subspan(held_size, new_size);
   upload.pending_chunks.push_back({writer, std::move(append.data), std::move(writer->base_state),
                                    append.end_digest.value_or(0), append.attempt,
-                                   append.end_digest.has_value()});
+                                   append.end_digest.has_value(), append.provenance});
   writer->accepted_end = end_offset;
   upload.pending_size += new_size;
   upload.received_size = end_offset;

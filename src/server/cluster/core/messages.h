@@ -292,8 +292,10 @@ struct ReadReply {
   UploadState state;
   storage::PrefixDigest end_digest = 0;  // See storage::CopyRange.
   storage::Attempt owner;                // Of the copy that `data` is from.
-  std::uint64_t stored_size = 0;         // Of that copy.
-  HAUL_FIELDS(data, failure, state, end_digest, owner, stored_size)
+  // Of this disk's copy, also without data.
+  std::uint64_t stored_size = 0;
+  storage::Provenance provenance = storage::Provenance::kConfirmed;
+  HAUL_FIELDS(data, failure, state, end_digest, owner, stored_size, provenance)
 };
 
 // See Node::send_query().

@@ -38,7 +38,7 @@ class ComparedRead final : public Operation {
     if (reply == nullptr || source == sources_.end() || source->reply) return;
     const bool is_first_copy = reply->data.size() > 0 && list_copies().empty();
     for (const ReadReply* other : list_copies()) {
-      if (reply->data.size() == 0 || !have_same_prefix(reply->data, other->data)) continue;
+      if (!confirm_each_other(*reply, *other)) continue;
       return return_copy(other->data.size() < reply->data.size() ? *other : *reply);
     }
     state_ = merge_states(state_, reply->state);
@@ -93,7 +93,7 @@ class ComparedRead final : public Operation {
     });
   }
 
-  // No two copies agree so far. A replica whose disk hangs must not delay the archive.
+  // No two confirmed copies agree so far. A replica whose disk hangs must not delay the archive.
   void select_fallback() {
     const auto reply_count = static_cast<std::size_t>(std::ranges::count_if(
         sources_, [](const Source& source) { return source.reply.has_value(); }));
@@ -113,9 +113,29 @@ class ComparedRead final : public Operation {
                                 std::move(callback_));
     }
     if (reply_count < sources_.size()) return;
-    if (copies.size() == 1) return return_copy(*copies.front());
-    end_read(make_error(ErrorCause::kDamaged, "{} has different bytes on two replicas",
-                        storage::describe_upload(request_.key)));
+    const ReadReply& shortest = **std::ranges::min_element(
+        copies, {}, [](const ReadReply* reply) { return reply->data.size(); });
+    if (std::ranges::any_of(sources_, [&](const Source& source) {
+          return source.reply->provenance == storage::Provenance::kDisputed ||
+                 !have_same_prefix(source.reply->data, shortest.data);
+        })) {
+      return end_read(make_error(ErrorCause::kDamaged, "{} has different bytes on two replicas",
+                                 storage::describe_upload(request_.key)));
+    }
+    // A shorter or unreadable copy may be that of the commit, and have another content.
+    const auto is_unconfirmed = [](const Source& source) {
+      return source.reply->provenance != storage::Provenance::kConfirmed;
+    };
+    const auto is_uncompared = [&](const Source& source) {
+      return source.reply->data.size() == 0 && (source.reply->stored_size > 0 || object != nullptr);
+    };
+    if (std::ranges::any_of(sources_, is_unconfirmed) &&
+        std::ranges::any_of(sources_, is_uncompared)) {
+      return end_read(make_unexpected(context_.make_unavailable_error(
+          fmt::format("a repaired copy of {} cannot be compared with every replica at offset {}",
+                      storage::describe_upload(request_.key), request_.offset))));
+    }
+    return_copy(shortest);
   }
 
   void read_object(const storage::ExportRecord& object) {

@@ -6,8 +6,8 @@
 
 namespace haul::cluster {
 
-// Returns bytes on which two replicas agree. If at most one has them, it returns those of the
-// exported object, and otherwise that replica's once every other has answered.
+// Returns bytes on which two confirmed copies agree, or else those of the exported object, or else
+// those that no replica contradicts once all have answered. See models/provenance.m.
 void read_compared_range(Context& context, ReadRequest request, Callback<ReadResult> callback);
 
 }  // namespace haul::cluster

@@ -183,6 +183,10 @@ std::uint64_t LocalCopies::get_required_size(const UploadRecord& record) const {
   return std::max(stored_size, record.state.get_known_size());
 }
 
+bool LocalCopies::may_have_lost_bytes(const UploadRecord& record) const {
+  return !is_current(record.key) || get_required_size(record) > get_stored_size(record);
+}
+
 ReplicaStanding LocalCopies::get_standing(PartitionIndex partition) const {
   const ServerList& servers = context_.placement->get_partitions()[partition].servers;
   ReplicaStanding standing{.is_current = catch_up_state_.is_current(partition),

@@ -45,6 +45,8 @@ class LocalCopies {
   void handle_peer_restart(ServerId peer);
 
   [[nodiscard]] CopyStatus describe_copy(const storage::UploadRecord& record) const;
+  // An earlier disk, or the server that this one replaces, may have acknowledged further bytes.
+  [[nodiscard]] bool may_have_lost_bytes(const storage::UploadRecord& record) const;
   [[nodiscard]] std::uint64_t get_required_size(const storage::UploadRecord& record) const;
   [[nodiscard]] ReplicaStanding get_standing(PartitionIndex partition) const;
   [[nodiscard]] ReplicaStanding get_standing(const std::string& truck) const {

@@ -103,11 +103,12 @@ void QuorumCatalog::read_data(CatalogEntry entry, std::uint64_t offset,
   ReadRequest request{entry.key, offset};
   if (entry.is_complete() && entry.sha256) request.seal = {entry.size, *entry.sha256};
   auto trim_data = [remaining_size = entry.committed_offset - offset, offset, key = entry.key,
-                    read_state = entry.read_state,
+                    read_state = entry.read_state, is_sealed = request.seal.has_value(),
                     callback = std::move(callback)](Expected<ReadResult> result) {
     Expected<SharedBytes> data = result.map([](const ReadResult& read) { return read.range.data; });
-    if (data && read_state && read_state->byte_count == offset &&
-        !extends_prefix(*read_state, *result)) {
+    if (data && ((read_state && read_state->byte_count == offset &&
+                  !extends_prefix(*read_state, *result)) ||
+                 (!is_sealed && result->range.provenance == storage::Provenance::kDisputed))) {
       return callback(make_error(ErrorCause::kDamaged, "{} has different bytes on two replicas",
                                  storage::describe_upload(key)));
     }

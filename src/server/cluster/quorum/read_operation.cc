@@ -64,13 +64,13 @@ class ReadOperation final : public Operation {
       if (object == nullptr || object->key != object_.key) archive_ = {};
     }
     source->is_awaited = false;
+    source->provenance = reply->provenance;
     source->failure = reply->failure.value_or(Failure{ErrorCause::kUnavailable}).to_error();
     advance_read();
   }
 
   void handle_timeout() override {
-    if (context_.now >= expiry_time_ && !archive_.is_awaited &&
-        find_longest_candidate() == nullptr &&
+    if (context_.now >= expiry_time_ && !archive_.is_awaited && select_candidate() == nullptr &&
         std::ranges::none_of(sources_,
                              [&](const Source& source) { return is_transferring(source); })) {
       return end_read(make_unexpected(context_.make_unavailable_error(describe_failure().message)));
@@ -92,35 +92,64 @@ class ReadOperation final : public Operation {
     bool is_awaited = false;
     std::optional<Error> failure;
     std::optional<ReadReply> candidate;  // Bytes that await the comparison with other sources.
+    storage::Provenance provenance = storage::Provenance::kConfirmed;
   };
 
   void handle_data(Source& source, ReadReply reply) {
-    if (!selection_) return return_reply(reply);
+    if (!selection_) return return_reply(reply, reply.provenance);
     for (const Source& other : sources_) {
-      if (&other == &source || !other.candidate) continue;
-      if (const SharedBytes& data = other.candidate->data; have_same_prefix(data, reply.data)) {
-        return return_reply(data.size() < reply.data.size() ? *other.candidate : reply);
-      }
+      if (&other == &source || !other.candidate || !confirm_each_other(*other.candidate, reply))
+        continue;
+      return return_reply(
+          other.candidate->data.size() < reply.data.size() ? *other.candidate : reply,
+          storage::Provenance::kConfirmed);
     }
     const auto voter_count = std::ranges::count_if(
         sources_, [&](const Source& other) { return !context_.is_silent(other.server); });
-    if (voter_count <= 2 && reply.stored_size >= selection_->sufficient_size) {
-      return return_reply(reply);
+    if (!selection_->may_replace_lost_bytes && voter_count <= 2 &&
+        reply.stored_size >= selection_->sufficient_size) {
+      return return_reply(reply, reply.provenance);
     }
     source.is_awaited = false;
+    source.provenance = reply.provenance;
     source.candidate = std::move(reply);
     advance_read();
   }
 
-  [[nodiscard]] const ReadReply* find_longest_candidate() const {
-    const ReadReply* longest = nullptr;
+  // Of the candidates that the most others agree with, the one from the longest copy.
+  [[nodiscard]] const ReadReply* select_candidate() const {
+    const auto get_rank = [&](const ReadReply& reply) {
+      return std::pair(std::ranges::count_if(sources_,
+                                             [&](const Source& source) {
+                                               return source.candidate &&
+                                                      have_same_prefix(source.candidate->data,
+                                                                       reply.data);
+                                             }),
+                       reply.stored_size);
+    };
+    const ReadReply* best = nullptr;
     for (const Source& source : sources_) {
-      if (source.candidate &&
-          (longest == nullptr || source.candidate->stored_size > longest->stored_size)) {
-        longest = &*source.candidate;
+      if (source.candidate && (best == nullptr || get_rank(*source.candidate) > get_rank(*best))) {
+        best = &*source.candidate;
       }
     }
-    return longest;
+    return best;
+  }
+
+  [[nodiscard]] storage::Provenance compare_sources(const ReadReply& selected) const {
+    using storage::Provenance;
+    if (!selection_->may_replace_lost_bytes) return selected.provenance;
+    Provenance provenance = Provenance::kConfirmed;
+    for (const Source& source : sources_) {
+      if (source.provenance == Provenance::kDisputed ||
+          (source.candidate && !have_same_prefix(source.candidate->data, selected.data))) {
+        return Provenance::kDisputed;
+      }
+      const bool lacks_bytes = source.failure && source.failure->cause == ErrorCause::kNotFound &&
+                               find_object() == nullptr;
+      if (!source.candidate && !lacks_bytes) provenance = Provenance::kUnconfirmed;
+    }
+    return provenance;
   }
 
   void use_unconfirmed_candidate(const ReadReply& candidate) {
@@ -128,14 +157,14 @@ class ReadOperation final : public Operation {
       return source.is_awaited && !context_.is_silent(source.server);
     });
     if (slow == sources_.end() || !selection_->requires_slow_sources)
-      return return_reply(candidate);
+      return return_reply(candidate, compare_sources(candidate));
     end_read(make_error(ErrorCause::kUnavailable, "{} has not sent its bytes of {} at offset {}",
                         context_.get_server_name(slow->server),
                         storage::describe_upload(request_.key), request_.offset));
   }
 
-  void return_reply(const ReadReply& reply) {
-    end_read(ReadResult{{reply.data, reply.end_digest}, std::nullopt, reply.owner});
+  void return_reply(const ReadReply& reply, storage::Provenance provenance) {
+    end_read(ReadResult{{reply.data, reply.end_digest, provenance}, std::nullopt, reply.owner});
   }
 
   void ask_server(Source& source) {
@@ -162,7 +191,7 @@ class ReadOperation final : public Operation {
       if (source.request_time == kNever) ask_server(source);
       if (is_expected_soon(source)) return;
     }
-    if (const ReadReply* candidate = find_longest_candidate()) {
+    if (const ReadReply* candidate = select_candidate()) {
       return use_unconfirmed_candidate(*candidate);
     }
     if (archive_.request_time == kNever) ask_archive();
@@ -314,6 +343,12 @@ class ReadOperation final : public Operation {
 bool have_same_prefix(const SharedBytes& left, const SharedBytes& right) {
   const std::size_t size = std::min(left.size(), right.size());
   return std::ranges::equal(left.view.first(size), right.view.first(size));
+}
+
+bool confirm_each_other(const ReadReply& left, const ReadReply& right) {
+  return left.data.size() > 0 && right.data.size() > 0 &&
+         std::max(left.provenance, right.provenance) == storage::Provenance::kConfirmed &&
+         have_same_prefix(left.data, right.data);
 }
 
 void read_from_replicas(Context& context, ReadRequest request, ReadPurpose purpose,

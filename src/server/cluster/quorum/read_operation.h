@@ -28,10 +28,15 @@ struct SourceSelection {
   std::uint64_t sufficient_size = 0;
   // Fail, instead of deciding without a source that acknowledges frames but is late to reply.
   bool requires_slow_sources = false;
+  // See LocalCopies::may_have_lost_bytes(). The sources are then always compared, and the result's
+  // provenance says with what outcome. Otherwise it is that of the selected source.
+  bool may_replace_lost_bytes = false;
 };
 
 // Whether the ranges, which have one offset, are equal up to the end of the shorter one.
 bool have_same_prefix(const SharedBytes& left, const SharedBytes& right);
+// Both replies have data of confirmed copies, and it is the same. No other content has a commit.
+bool confirm_each_other(const ReadReply& left, const ReadReply& right);
 
 // `state` is what the caller knows of the exported objects; the replicas add theirs. Fails with
 // kNotFound only if every source lacks the bytes, and with kDamaged if each lacks them or has

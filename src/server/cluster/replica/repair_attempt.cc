@@ -90,15 +90,20 @@ void RepairAttempt::fetch_data() {
   const ReadRequest request{key_, offset_,
                             needs_verified_source_ ? record_.state.seal : std::nullopt,
                             record_.state.removed_attempt};
+  const bool may_replace_lost_bytes = !record_.state.seal && copies_.may_have_lost_bytes(record_);
   std::optional<SourceSelection> selection;
   if (!record_.state.seal && policy_ != SourcePolicy::kFirstReply) {
     selection = {.sufficient_size = requested_size_ > offset_ ? requested_size_ : get_target_size(),
-                 .requires_slow_sources = policy_ == SourcePolicy::kCompareAll};
+                 .requires_slow_sources = policy_ == SourcePolicy::kCompareAll,
+                 .may_replace_lost_bytes = may_replace_lost_bytes};
   }
   read_from_replicas(
       context_, request, ReadPurpose::kRepair, record_.state,
-      [this](const Expected<ReadResult>& result) {
+      [this, is_disputed = may_replace_lost_bytes && !selection](Expected<ReadResult> result) {
         if (!result) return end_step(make_unexpected(result.error()), /*is_from_sources=*/true);
+        // kFirstReply follows the refusal of another content.
+        if (is_disputed && !result->object)
+          result->range.provenance = storage::Provenance::kDisputed;
         const SharedBytes& data = result->range.data;
         if (!result->object || !result->object->is_partial) {
           compared_object_key_.clear();

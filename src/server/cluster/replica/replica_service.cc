@@ -118,11 +118,14 @@ void ReplicaService::handle_request(const Requester& requester, const ReadReques
                                  ReadReply{.data = std::move(data->data),
                                            .end_digest = data->end_digest,
                                            .owner = record.find_copy_owner(),
-                                           .stored_size = record.copy.get_stored_size()},
+                                           .stored_size = record.copy.get_stored_size(),
+                                           .provenance = record.provenance},
                                  Channel::kBulk);
     }
-    context_.send_reply(
-        requester, ReadReply{.failure = Failure::from_error(data.error()), .state = record.state});
+    context_.send_reply(requester, ReadReply{.failure = Failure::from_error(data.error()),
+                                             .state = record.state,
+                                             .stored_size = record.copy.get_stored_size(),
+                                             .provenance = record.provenance});
   };
   auto read_copy = [this, request, send_data](const Expected<UploadRecord>& record) {
     if (!record) return send_data({}, make_error(ErrorCause::kIo, "{}", record.error().message));
