@@ -274,7 +274,7 @@ class S3Target final : public Target {
     S3Request request{.query = {{"list-type", "2"}, {"prefix", client_.get_prefix() + prefix}},
                       .http = {.method = "GET"}};
     if (!after.empty()) request.query["start-after"] = client_.get_prefix() + after;
-    if (is_single_key) request.query["max-keys"] = "1";
+    if (is_single_key) request.query.emplace("max-keys", "1");
     if (!token.empty()) request.query["continuation-token"] = token;
     client_.send_request(std::move(request), [=, this](const Expected<HttpResponse>& response) {
       if (!response) return callback(make_unexpected(response.error()));
