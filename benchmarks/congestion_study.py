@@ -1,7 +1,9 @@
 #!/usr/bin/python3
 """Measures the congestion control in virtual time.
 
-road, varied_road, generated: time to saved over the ideal, and the causes of the lost time.
+road, varied_road, generated, depot, arrival: time to saved over the ideal, and the causes of the
+lost time.
+differential: time to saved over that of `bbr`, on all families without competing flows.
 fairness: the upload's share of a cell, beside that of one CUBIC flow on one modem.
 files: time, longest delivery gap and the median RTT of other traffic in the given workload files.
 """
@@ -20,9 +22,12 @@ from concurrent.futures import ThreadPoolExecutor
 from pathlib import Path
 
 import cell_workloads
+import depot_workloads
 import generate_workloads
 import road_workloads
 from road_workloads import Fields
+
+MAX_TIME_OVER_BBR = 1.05
 
 
 @dataclasses.dataclass(frozen=True)
@@ -91,6 +96,30 @@ def print_time_study(results: list[Fields], labels: Iterable[str]) -> None:
                                for result in sorted(results, key=compute_ratio)[:-7:-1]))
 
 
+def generate_all_families(seeds: range) -> list[Fields]:
+    """Consecutive seeds take the depot, road and single-condition generators in turn."""
+    generators = (depot_workloads.generate_workload, road_workloads.generate_workload,
+                  generate_workloads.generate_workload)
+    return [generators[seed % len(generators)](seed) for seed in seeds]
+
+
+def measure_times_over_bbr(simulator: Simulator, seeds: range) -> dict[str, float]:
+    """By workload name. Only where the truck has its links to itself."""
+    workloads = [workload for workload in generate_all_families(seeds)
+                 if not workload.get("competing_flows")]
+    bbr_results = dataclasses.replace(simulator, algorithm="bbr").run_workloads(workloads)
+    return {result["name"]: result["elapsed_seconds"] / bbr_result["elapsed_seconds"]
+            for result, bbr_result in zip(simulator.run_workloads(workloads), bbr_results)}
+
+
+def run_differential_study(simulator: Simulator, seeds: range) -> None:
+    ratios = measure_times_over_bbr(simulator, seeds)
+    slow_names = [name for name in ratios if ratios[name] > MAX_TIME_OVER_BBR]
+    print(f"time over bbr: median {statistics.median(ratios.values()):.3f}, maximum "
+          f"{max(ratios.values()):.3f}; {len(slow_names)} of {len(ratios)} exceed "
+          f"{MAX_TIME_OVER_BBR}:", *(f"{name}={ratios[name]:.2f}" for name in slow_names))
+
+
 def get_share_limits(case_name: str, algorithm: str, cubic_share: float) -> tuple[float, float]:
     if case_name in ("shared_cell", "stripped"):
         return 0.6 if algorithm == "bbr" else 0.8, 1.2
@@ -145,7 +174,8 @@ def run_file_study(simulator: Simulator, workload_paths: list[Path], seeds: rang
 def main() -> None:
     parser = argparse.ArgumentParser(description=__doc__,
                                      formatter_class=argparse.RawDescriptionHelpFormatter)
-    parser.add_argument("study", choices=["road", "varied_road", "generated", "fairness", "files"])
+    parser.add_argument("study", choices=["road", "varied_road", "generated", "depot", "arrival",
+                                          "differential", "fairness", "files"])
     parser.add_argument("files", type=Path, nargs="*",
                         help="workloads for `files`; recorded uplinks for `varied_road`")
     parser.add_argument("--count", type=int, default=10, help="number of seeds")
@@ -161,6 +191,13 @@ def main() -> None:
         run_fairness_study(simulator, seeds)
     elif arguments.study == "files":
         run_file_study(simulator, arguments.files, seeds)
+    elif arguments.study == "differential":
+        run_differential_study(simulator, seeds)
+    elif arguments.study in ("depot", "arrival"):
+        family = "arrival" if arguments.study == "arrival" else None
+        print_time_study(simulator.run_workloads(
+            depot_workloads.generate_workload(seed, family) for seed in seeds),
+            depot_workloads.FAMILIES)
     elif arguments.study == "generated":
         print_time_study(simulator.run_workloads(map(generate_workloads.generate_workload, seeds)),
                          generate_workloads.SCENARIOS)

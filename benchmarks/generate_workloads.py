@@ -9,6 +9,7 @@ from collections.abc import Callable
 from pathlib import Path
 from typing import Any
 
+import depot_workloads
 import road_workloads
 
 Fields = dict[str, Any]
@@ -160,9 +161,10 @@ def main() -> None:
     parser.add_argument("--count", type=int, default=100)
     parser.add_argument("--first-seed", type=int, default=0)
     parser.add_argument(
-        "--scenario", choices=[*SCENARIOS, "road", "varied_road"],
+        "--scenario", choices=[*SCENARIOS, *depot_workloads.FAMILIES, "road", "varied_road"],
         help="`road` combines varying rates, handovers, small MTUs and carrier middleboxes, and "
-             "`varied_road` adds one more condition (default: each of the others in turn)")
+             "`varied_road` adds one more condition (default: each from `steady` to "
+             "`shared_cell` in turn)")
     parser.add_argument("--trace", type=Path, action="append", default=[],
                         help="a recorded uplink for `varied_road`; repeatable")
     arguments = parser.parse_args()
@@ -170,6 +172,8 @@ def main() -> None:
     for seed in range(arguments.first_seed, arguments.first_seed + arguments.count):
         if arguments.scenario in ("road", "varied_road"):
             workload = road_workloads.generate_workload(seed)
+        elif arguments.scenario in depot_workloads.FAMILIES:
+            workload = depot_workloads.generate_workload(seed, arguments.scenario)
         else:
             workload = generate_workload(seed, arguments.scenario)
         if arguments.scenario == "varied_road":

@@ -28,6 +28,7 @@ class ReadyUpload:
     # Of what the server holds for each upload path, given the finished client.
     fetch_hashes: Callable[[Process], list[str]]
     prefix_monitor: PrefixMonitor | None = None
+    server: Process | None = None  # Set if the workload's host_pauses apply to it and the client.
 
 
 @dataclasses.dataclass(frozen=True)
@@ -70,7 +71,7 @@ class HaulContender:
                           route.emulator),
             start_client,
             lambda _: [route.server.fetch_sha256(path.name) for path in setup.upload_paths],
-            route.prefix_monitor)
+            route.prefix_monitor, route.server.process)
 
 
 @dataclasses.dataclass(frozen=True)

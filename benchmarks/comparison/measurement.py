@@ -11,6 +11,7 @@ from pathlib import Path
 from typing import Any
 
 from comparison.contenders import Contender, HaulContender, ReadyUpload, Setup, SimulatedContender
+from comparison.host_pauses import pause_processes
 from harness import Testbed, write_random_file
 from harness.kernel import CompetingFlows
 from harness.uploads import wait_for_exit
@@ -135,7 +136,9 @@ def time_upload(run: Run, setup: Setup, upload: ReadyUpload, sizes: list[int]) -
 
     launch_time = time.monotonic()
     client = upload.start_client()
-    exit_code = wait_for_exit(client, fields["timeout_s"])
+    paused_processes = [client, upload.server] if upload.server else []
+    with pause_processes(paused_processes, setup.workload.get("host_pauses"), run.seed):
+        exit_code = wait_for_exit(client, fields["timeout_s"])
     seconds = time.monotonic() - launch_time
     is_haul = isinstance(run.contender, HaulContender)
     if not is_haul:  # A peer is not charged for starting its interpreter.

@@ -211,6 +211,12 @@ TEST_F(NetworkTest, AddsUpToHalfTheJitterWithoutReordering) {
   EXPECT_TRUE(std::ranges::is_sorted(collect_packet_numbers()));
 }
 
+TEST_F(NetworkTest, ReleasesAggregatedPacketsTogetherAtTheLinkRate) {
+  start_path({.uplink = {.rate_mbit = 12}, .rtt = 0ms, .aggregation = 2500us});
+  send_packets(0s, 4);
+  EXPECT_THAT(collect_arrival_times(), ElementsAre(2500us, 2500us, 5ms, 5ms));
+}
+
 TEST_F(NetworkTest, LosesTheMeanFractionInBurstsOfTheMeanLength) {
   constexpr int kPacketCount = 100'000;
   for (const auto& [burst_length, direction] :

@@ -113,7 +113,9 @@ std::optional<Duration> Path::cross_access_link(Duration now, Direction directio
   }
   const Duration jitter(config_.jitter > 0s ? link.random.draw_below(config_.jitter.count() / 2 + 1)
                                             : 0);
-  return *departure_time + get_link_delay(*departure_time) + jitter;
+  const Duration interval = config_.aggregation;
+  const Duration hold_time = interval > 0s ? interval - *departure_time % interval : 0s;
+  return *departure_time + hold_time + get_link_delay(*departure_time) + jitter;
 }
 
 // Nothing happens between the two links, so one event and one copy serve both.

@@ -57,6 +57,7 @@ struct PathConfig {
   Duration rtt = 30ms;
   std::vector<RttStep> rtt_steps;  // Ascending.
   Duration jitter{};
+  Duration aggregation{};  // Packets leave the access link only at its multiples.
   double loss = 0;
   double loss_burst_packets = 1;
   std::uint32_t mtu = 1500;
@@ -72,6 +73,13 @@ struct CompetingFlow {
   CompetitorAlgorithm algorithm = CompetitorAlgorithm::kCubic;
 };
 
+// The truck's and the server's process each stop running now and then. The network does not apply
+// these; its driver does.
+struct HostPauses {
+  Duration mean_interval = 100ms;
+  Duration max_duration = 5ms;
+};
+
 enum class Expectation : std::uint8_t { kComplete, kFailExplicitly };
 
 struct Workload {
@@ -82,6 +90,7 @@ struct Workload {
   Duration upload_delay{};  // The head start of the competing flows.
   Duration timeout = 120s;
   Expectation expectation = Expectation::kComplete;
+  std::optional<HostPauses> host_pauses;
   std::vector<Bottleneck> bottlenecks;
   std::vector<CompetingFlow> competing_flows;
   // A file describes one client. A program may list the paths of many.

@@ -80,6 +80,14 @@ Outage read_outage(ObjectReader& reader) {
   return outage;
 }
 
+HostPauses read_host_pauses(ObjectReader& reader) {
+  HostPauses pauses;
+  read_duration(reader, "mean_interval_ms", pauses.mean_interval);
+  read_duration(reader, "max_duration_ms", pauses.max_duration);
+  if (pauses.mean_interval < 1ms) reader.report_error("mean_interval_ms", "expected at least 1");
+  return pauses;
+}
+
 class WorkloadReader {
  public:
   explicit WorkloadReader(const TraceLoader& load_trace) : load_trace_(load_trace) {}
@@ -92,6 +100,9 @@ class WorkloadReader {
     read_duration(reader, "upload_delay_s", workload_.upload_delay);
     read_duration(reader, "timeout_s", workload_.timeout);
     reader.read_choice("expect", {"complete", "fail_explicitly"}, workload_.expectation);
+    reader.visit_object("host_pauses", [this](ObjectReader& pause_reader) {
+      workload_.host_pauses = read_host_pauses(pause_reader);
+    });
     reader.visit_members("bottlenecks", kMaxFilePathCount,
                          [this](const std::string& name, ObjectReader& queue_reader) {
                            workload_.bottlenecks.push_back({name, read_queue(queue_reader)});
@@ -123,6 +134,7 @@ class WorkloadReader {
       read_duration(step_reader, "rtt_ms", step.rtt);
     });
     read_duration(reader, "jitter_ms", path.jitter);
+    read_duration(reader, "aggregation_ms", path.aggregation);
     reader.read_number("loss", kProbabilityRange, path.loss);
     reader.read_number("loss_burst_packets", {1, 1e6}, path.loss_burst_packets);
     reader.read_integer("mtu", {128, 65'535}, path.mtu);

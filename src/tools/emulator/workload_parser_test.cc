@@ -36,12 +36,14 @@ TEST(WorkloadParserTest, ReadsEveryField) {
   const Workload workload = parse_text(R"({
     "name": "w", "description": "d", "seed": 18446744073709551615, "upload_bytes": 8e9,
     "upload_delay_s": 2, "timeout_s": 1.5, "expect": "fail_explicitly",
+    "host_pauses": {"max_duration_ms": 8},
     "competing_flows": [{"path": "b", "congestion_control": "bbr"}],
     "bottlenecks": {"cell": {"trace": "4", "queue_ms": 7, "policer": {"rate_mbit": 3}}},
     "paths": [{"name": "a", "bottleneck": "cell"},
       {"name": "b", "rate_mbit": 5, "down_rate_mbit": 6, "rtt_ms": 0.3, "jitter_ms": 2,
        "rate_steps": [{"at_s": 9, "rate_mbit": 0}, {"at_s": 1, "rate_mbit": 2}],
        "rtt_steps": [{"at_s": 3, "rtt_ms": 4}], "loss": 0.1, "loss_burst_packets": 3, "mtu": 1280,
+       "aggregation_ms": 3,
        "outages": [{"at_s": 1, "for_s": 2, "direction": "uplink"}, {"at_s": 5, "for_s": null}],
        "middleboxes": [{"type": "nat", "rebind_at_s": [8, 4], "from_s": 1, "until_s": 9},
                        {"type": "merge", "options": "last", "skip_packets": 3}]}]})")
@@ -63,6 +65,8 @@ TEST(WorkloadParserTest, ReadsEveryField) {
   EXPECT_EQ(std::tuple(path.uplink.rate_mbit, path.down_rate_mbit, path.rtt, path.jitter, path.loss,
                        path.loss_burst_packets, path.mtu),
             std::tuple(5, 6, 300us, 2ms, 0.1, 3, 1280U));
+  EXPECT_EQ(path.aggregation, 3ms);
+  EXPECT_EQ(workload.host_pauses.value().max_duration, 8ms);
   EXPECT_EQ(path.uplink.rate_steps.at(0).rate_mbit, 2);
   EXPECT_EQ(path.rtt_steps.at(0).rtt, 4ms);
   EXPECT_EQ(path.outages.at(0).end, 3s);

@@ -27,6 +27,7 @@ void SimulatedTruck::start_process() {
   client_ = std::make_unique<upload::Client>(
       host_.get_driver(), std::move(config),
       [this](TimePoint, const upload::UploadEvent& event) { handle_event(event); });
+  host_.set_client(*client_);
   for (QueuedFile& queued : queue_) begin_upload(queued);
 }
 

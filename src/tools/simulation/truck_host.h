@@ -2,6 +2,7 @@
 #pragma once
 
 #include <memory>
+#include <optional>
 #include <string>
 #include <vector>
 
@@ -22,6 +23,9 @@ struct TruckConfig {
   std::vector<TruckLink> links;  // The index of a link is its InterfaceId.
   std::string congestion_control{congestion::kDefaultAlgorithm};
   upload::ClientConfig client;  // Without its TLS context and congestion group.
+  Duration timer_resolution = tcp::kDefaultTimerResolution;
+  std::optional<emulator::HostPauses> pauses;
+  bool throttles_turns = false;  // As runtime::TurnThrottle does.
 };
 
 class TruckHost final : private Task {
@@ -34,6 +38,8 @@ class TruckHost final : private Task {
   upload::ClientConfig start_process();
   // `application` runs in each turn of the current process.
   void set_application(Task& application) { application_ = &application; }
+  // The turn interval follows the links of `client`, until the process ends.
+  void set_client(const upload::Client& client);
   // Destroy the driver's clients first.
   void kill_process();
   void set_link(std::size_t link_index, TruckLink link);
@@ -51,11 +57,14 @@ class TruckHost final : private Task {
   void process(TimePoint now) override;
   [[nodiscard]] TimePoint get_next_deadline() const override;
   void handle_packet(std::size_t link_index, Bytes packet);
+  void deliver_packet(std::size_t link_index, Bytes packet);
+  void throttle_turns(TimePoint now);
   void update_interfaces();
 
   World& world_;
   TruckConfig config_;
   SeededRandom random_;
+  PauseSchedule pauses_;
   ForwardingSink sink_;
   std::unique_ptr<Process> process_;
   Task* application_ = nullptr;

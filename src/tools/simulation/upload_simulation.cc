@@ -30,6 +30,11 @@ emulator::IpVersion get_ip_version(const Scenario& scenario, std::size_t path_in
 
 TruckConfig make_truck_config(const Scenario& scenario) {
   TruckConfig config{.congestion_control = scenario.congestion_control};
+  if (scenario.models_host_timing) {
+    config.timer_resolution = mptcp::kClientTimerResolution;
+    config.pauses = scenario.workload.host_pauses;
+    config.throttles_turns = true;
+  }
   config.client.servers = {get_listen_address(0)};
   for (std::size_t index = 0; index < scenario.workload.paths.size(); ++index) {
     config.links.push_back({scenario.workload.paths[index].name, index,
@@ -48,6 +53,7 @@ UploadSimulation::UploadSimulation(Scenario scenario)
       truck_(world_, make_truck_config(scenario_),
              [this](const auto& file, const auto& event) { handle_event(file, event); }) {
   const emulator::Workload& workload = scenario_.workload;
+  if (scenario_.models_host_timing) world_.add_receive_ring({workload.host_pauses, workload.seed});
   for (std::size_t index = 0; index < scenario_.file_count; ++index) {
     const std::uint64_t size = (workload.upload_bytes + index) / scenario_.file_count;
     files_.push_back(&world_.get_files().add_file(

@@ -21,6 +21,10 @@ void World::attach_server(const IpAddress& address, PacketHandler handler) {
   servers_[address] = std::move(handler);
 }
 
+void World::add_receive_ring(const PauseSchedule& pauses) {
+  receive_ring_.emplace(scheduler_, pauses, std::bind_front(&World::dispatch_to_server, this));
+}
+
 void World::set_interceptor(std::function<bool(Bytes)> interceptor) {
   interceptor_ = std::move(interceptor);
 }
@@ -57,6 +61,11 @@ void World::deliver_to_client(TimePoint /*time*/, std::size_t path_index, Bytes 
 
 void World::deliver_to_server(TimePoint /*time*/, std::size_t path_index, Bytes packet) {
   if (interceptor_ && interceptor_(packet)) return;
+  if (receive_ring_) return receive_ring_->add_packet(path_index, packet);
+  dispatch_to_server(path_index, packet);
+}
+
+void World::dispatch_to_server(std::size_t path_index, Bytes packet) {
   const auto addresses = wire::read_ip_addresses(packet);
   const auto server = addresses ? servers_.find(addresses->destination) : servers_.end();
   if (server != servers_.end()) server->second(path_index, packet);

@@ -3,6 +3,7 @@
 
 #include <functional>
 #include <map>
+#include <optional>
 #include <string>
 #include <vector>
 
@@ -11,11 +12,10 @@
 #include "tools/emulator/network.h"
 #include "tools/history/history.h"
 #include "tools/simulation/file_library.h"
+#include "tools/simulation/host_timing.h"
 #include "tools/simulation/scheduler.h"
 
 namespace haul::simulation {
-
-using PacketHandler = std::function<void(std::size_t path_index, Bytes packet)>;
 
 // The workload's times count from time 0.
 class World final : private emulator::PacketReceiver {
@@ -34,6 +34,8 @@ class World final : private emulator::PacketReceiver {
   void refresh_network() { network_task_.refresh_deadline(); }
   void attach_client(std::size_t path_index, PacketHandler handler);
   void attach_server(const IpAddress& address, PacketHandler handler);
+  // Servers then get their packets through a ReceiveRing.
+  void add_receive_ring(const PauseSchedule& pauses);
   // Gets each delivered packet first, and returns true to consume it.
   void set_interceptor(std::function<bool(Bytes packet)> interceptor);
   // Gets each packet that a client sends or receives.
@@ -50,6 +52,7 @@ class World final : private emulator::PacketReceiver {
  private:
   void deliver_to_client(TimePoint time, std::size_t path_index, Bytes packet) override;
   void deliver_to_server(TimePoint time, std::size_t path_index, Bytes packet) override;
+  void dispatch_to_server(std::size_t path_index, Bytes packet);
 
   Scheduler scheduler_;
   SeededRandom random_;
@@ -59,6 +62,7 @@ class World final : private emulator::PacketReceiver {
   ScheduledTask network_task_{scheduler_, network_};
   std::vector<PacketHandler> clients_;
   std::map<IpAddress, PacketHandler> servers_;
+  std::optional<ReceiveRing> receive_ring_;
   std::function<bool(Bytes)> interceptor_;
   std::vector<PacketHandler> client_taps_;
   std::vector<std::string> violations_;

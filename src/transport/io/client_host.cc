@@ -12,13 +12,6 @@
 #include "transport/wire/nat64.h"
 
 namespace haul::runtime {
-namespace {
-
-// A real host's wake-up latency adds to the RTT variation that the sender's bursts cause, and the
-// sum must stay well below the delay of a shallow queue. See journal/host-jitter.md.
-constexpr Duration kTimerResolution = 200us;
-
-}  // namespace
 
 // Stands between the endpoint and the network, to count bytes and to discard packets for interfaces
 // that have vanished.
@@ -35,7 +28,7 @@ class ClientHost::Implementation final : public Network {
     HAUL_TRY(network);
     network_ = std::move(*network);
     endpoint_.emplace(mptcp::EndpointConfig{.local_ports = network_->get_local_ports(),
-                                            .timer_resolution = kTimerResolution},
+                                            .timer_resolution = mptcp::kClientTimerResolution},
                       random_);
     driver_.emplace(loop_, *endpoint_, *this);
 

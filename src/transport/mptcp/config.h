@@ -72,6 +72,10 @@ struct ListenOptions {
   std::size_t max_pending_handshake_count = 262'144;
 };
 
+// A real host's wake-up latency adds to the RTT variation that the sender's bursts cause, and the
+// sum must stay well below the delay of a shallow queue. See journal/host-jitter.md.
+inline constexpr Duration kClientTimerResolution = 200us;
+
 struct EndpointConfig {
   // Source ports for opened subflows; empty means 1024 to 65535.
   std::vector<std::uint16_t> local_ports;
