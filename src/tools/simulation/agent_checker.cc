@@ -7,17 +7,6 @@ namespace {
 
 constexpr std::uint64_t kUnsealedSizeBound = kGibibyte;
 
-// For how long a log must keep its bytes, and the agent must run. Both allow for slow jobs.
-constexpr Duration kCaptureDelay = 1500ms;
-constexpr Duration kDurabilityDelay = 3s;
-// Random bytes after a cut may equal the lost ones.
-constexpr std::size_t kMaxCoincidenceSize = 4;
-
-bool is_log(const FileInstance& instance) {
-  return std::ranges::any_of(instance.names,
-                             [](const auto& name) { return name.ends_with(".log"); });
-}
-
 bool is_gap_record(const upload::VersionKey& key) { return key.name.ends_with(".gap"); }
 
 }  // namespace
@@ -36,7 +25,9 @@ void AgentChecker::add_attempt(const ingest::OpenRequest& open) {
       instances.push_back(&instance);
     }
   }
-  if (instances.empty() && !is_gap_record(open.key)) {
+  if (is_gap_record(open.key)) {
+    attempts_.at({open.ordinal, open.key}).modification_time_ns = open.modification_time_ns;
+  } else if (instances.empty()) {
     world_.report_violation(fmt::format("no file had the name and modification_time_ns={} of {}",
                                         open.modification_time_ns, describe_key(open.key)));
   }
@@ -61,70 +52,15 @@ void AgentChecker::handle_open(const ingest::OpenRequest& open) {
   world_.get_history().uploads[attempt.history_index].sha256 = to_hex(*open.expected_sha256);
 }
 
-bool AgentChecker::match_seal(const FileInstance& instance, Attempt& attempt) const {
-  std::set<std::size_t> offsets{0};
-  for (const std::size_t size : is_log(instance) ? instance.cut_sizes : std::set<std::size_t>()) {
-    for (std::size_t count = 0; count <= kMaxCoincidenceSize; ++count) offsets.insert(size + count);
-  }
-  for (const std::size_t offset : offsets) {
-    for (const Bytes content : instance.contents) {
-      if (content.size() < offset + attempt.seal->size) continue;
-      const Bytes bytes = content.subspan(offset, attempt.seal->size);
-      if (compute_sha256(bytes) != attempt.seal->sha256) continue;
-      if (is_log(instance)) attempt.log_bytes.assign(bytes.begin(), bytes.end());
-      attempt.log_offset = offset;
-      return true;
-    }
-  }
-  // Only a closed log is compared whole, so a capture may lack an update. Its gap record says so.
-  return instance.is_updated && has_gap_record_;
-}
-
-bool AgentChecker::has_saved_bytes(const FileInstance& instance, Bytes content) const {
-  std::size_t saved_size = 0;
-  for (std::size_t old_size = 1; std::exchange(old_size, saved_size) != saved_size;) {
-    for (const auto& [key, attempt] : attempts_) {
-      if (!attempt.is_complete || attempt.log_offset > saved_size ||
-          std::ranges::count(attempt.instances, &instance) == 0)
-        continue;
-      const auto end =
-          std::ranges::mismatch(content.subspan(attempt.log_offset), attempt.log_bytes).in1;
-      saved_size = std::max<std::size_t>(saved_size, end - content.begin());
-    }
-  }
-  return std::ranges::all_of(content.subspan(saved_size), [](auto byte) { return byte == 0; });
-}
-
-void AgentChecker::handle_write(const SpoolInode& inode) {
-  const FileInstance& instance = *inode.instance;
-  const auto log = spool_.get_files().find("engine.log");
-  if (log == spool_.get_files().end() || log->second.get() != &inode) return;
-  const auto require_bytes = [this, &instance, content = inode.content, time = world_.get_time()] {
-    if (capture_start_time_ > time - kCaptureDelay) return;
-    std::vector<Buffer>& contents = required_bytes_[instance.number];
-    std::erase_if(contents, [&](const Buffer& other) {
-      return to_string_view(content).starts_with(to_string_view(other));
+bool AgentChecker::match_seal(const FileInstance& instance, Bytes bytes, Attempt& attempt) const {
+  if (!LogChecker::is_log(instance)) {
+    return std::ranges::any_of(instance.contents, [&](const Buffer& content) {
+      return to_string_view(content).starts_with(to_string_view(bytes));
     });
-    contents.push_back(content);
-  };
-  // A rename can hide the name of a log that the agent has not yet observed.
-  world_.get_scheduler().call_after(kCaptureDelay, [=, this, &instance, log = log->second] {
-    const auto entry = spool_.get_files().find("engine.log");
-    if (log->instance == &instance && entry != spool_.get_files().end() && entry->second == log)
-      world_.get_scheduler().call_after(kDurabilityDelay - kCaptureDelay, require_bytes);
-  });
-}
-
-void AgentChecker::check_required_bytes() {
-  for (const auto& [number, contents] : std::exchange(required_bytes_, {})) {
-    const FileInstance& instance = spool_.get_instances()[number - 1];
-    if (instance.is_updated || instance.appeared_at <= uncaptured_end_) continue;
-    for (const Buffer& content : contents) {
-      if (has_saved_bytes(instance, content)) continue;
-      world_.report_violation(fmt::format("{} has lost some of the first {} bytes of instance {}",
-                                          truck_, content.size(), number));
-    }
   }
+  const std::optional<std::size_t> offset = log_checker_.find_offset(instance, bytes);
+  if (offset) attempt.log_ranges[&instance] = {*offset, {bytes.begin(), bytes.end()}};
+  return offset.has_value();
 }
 
 void AgentChecker::handle_seal(const CommitReport& attempt, const upload::Seal& seal) {
@@ -136,8 +72,10 @@ void AgentChecker::handle_seal(const CommitReport& attempt, const upload::Seal& 
   }
   Attempt& record = attempts_.at({attempt.ordinal, attempt.key});
   record.seal = seal;
-  std::erase_if(record.instances,
-                [&](const FileInstance* instance) { return !match_seal(*instance, record); });
+  const std::optional<Bytes> bytes = world_.get_files().find_sealed_content(attempt.key, seal);
+  std::erase_if(record.instances, [&](const FileInstance* instance) {
+    return !bytes || !match_seal(*instance, *bytes, record);
+  });
   if (record.instances.empty() && !is_gap_record(attempt.key)) {
     world_.report_violation(
         fmt::format("{} is sealed with {} bytes that its file never had at once",
@@ -154,7 +92,11 @@ void AgentChecker::handle_seal(const CommitReport& attempt, const upload::Seal& 
 void AgentChecker::handle_completion(const CommitReport& report) {
   Attempt& attempt = attempts_.at({report.ordinal, report.key});
   attempt.is_complete = attempt.seal == report.seal;
-  has_gap_record_ |= is_gap_record(report.key);
+  if (attempt.is_complete) {
+    if (is_gap_record(report.key)) log_checker_.add_gap_record(attempt.modification_time_ns);
+    for (const auto& [instance, range] : attempt.log_ranges)
+      log_checker_.add_complete_version(*instance, range);
+  }
   if (attempt.instances.size() != 1 || attempt.instances.front()->appeared_at <= repetition_end_ ||
       attempt.instances.front()->change_count > 1) {
     return;
@@ -200,10 +142,10 @@ void AgentChecker::handle_event(const upload::UploadEvent& event) {
 }
 
 void AgentChecker::check_deletion(const std::string& path, const SpoolInode& inode) {
-  if (inode.instance == nullptr) {
-    if (spool_.get_files().size() == 1) check_required_bytes();
-    return;
-  }
+  if (inode.instance == nullptr) return;
+  // A copy may lack the last bytes of its log, and a power loss divides a log into two versions.
+  const bool is_saved_log = LogChecker::is_log(*inode.instance) && !inode.content.empty() &&
+                            log_checker_.has_saved_bytes(*inode.instance, inode.content);
   const upload::Seal seal{inode.content.size(), compute_sha256(inode.content)};
   std::map<std::string, bool> is_latest_by_name;  // Versions have an order only within a name.
   std::set<std::string> saved_names;
@@ -215,21 +157,16 @@ void AgentChecker::check_deletion(const std::string& path, const SpoolInode& ino
               instance->modification_times_ns.contains(inode.stat.modification_time_ns));
     };
     if (!attempt.seal || std::ranges::none_of(attempt.instances, is_same_file)) continue;
-    if (attempt.seal == seal || attempt.instances.size() == 1)
-      is_latest_by_name[key.second.name] = attempt.seal == seal;
-    if (attempt.seal == seal && attempt.is_complete) saved_names.insert(key.second.name);
-    // The checker does not know the bytes of a capture that lacks an update.
-    if (attempt.is_complete && inode.instance->is_updated && attempt.log_bytes.empty() &&
-        attempt.seal->size > seal.size)
-      is_latest_by_name[*saved_names.insert(key.second.name).first] = true;
+    const auto range = attempt.log_ranges.find(inode.instance);
+    const bool is_match =
+        attempt.seal == seal || (is_saved_log && range != attempt.log_ranges.end() &&
+                                 range->second.is_consistent(inode.content));
+    if (is_match || attempt.instances.size() == 1) is_latest_by_name[key.second.name] = is_match;
+    if (is_match && attempt.is_complete) saved_names.insert(key.second.name);
   }
-  bool is_saved = !saved_names.empty();
-  bool is_latest = std::ranges::any_of(
+  const bool is_saved = !saved_names.empty();
+  const bool is_latest = std::ranges::any_of(
       saved_names, [&](const std::string& name) { return is_latest_by_name.at(name); });
-  // A copy may lack the last bytes of its log, and a power loss divides a log into two versions.
-  if (is_log(*inode.instance) && !inode.content.empty() &&
-      has_saved_bytes(*inode.instance, inode.content))
-    is_saved = is_latest = true;
   if (is_saved && is_latest && inode.writer_count == 0) return;
   world_.report_violation(fmt::format(
       "P8: {} deleted {} with size={}, although is_saved={} is_latest={} writer_count={}", truck_,

@@ -1,6 +1,7 @@
 // Checks what one agent seals and deletes against what its spool has held.
 #pragma once
 
+#include "tools/simulation/log_checker.h"
 #include "tools/simulation/simulated_server.h"
 #include "tools/simulation/simulated_spool.h"
 #include "upload/client/client.h"
@@ -10,8 +11,9 @@ namespace haul::simulation {
 // Learns of attempts from the requests that reach a server, and records them in the history.
 class AgentChecker final : public StreamObserver {
  public:
-  AgentChecker(World& world, const SimulatedSpool& spool, std::string truck)
-      : world_(world), spool_(spool), truck_(std::move(truck)) {}
+  AgentChecker(World& world, const SimulatedSpool& spool, LogChecker& log_checker,
+               std::string truck)
+      : world_(world), spool_(spool), log_checker_(log_checker), truck_(std::move(truck)) {}
 
   void handle_open(const ingest::OpenRequest& open) override;
   void handle_seal(const CommitReport& attempt, const upload::Seal& seal) override;
@@ -19,14 +21,7 @@ class AgentChecker final : public StreamObserver {
   void handle_fork(const upload::VersionKey& key) override;
   void handle_event(const upload::UploadEvent& event);
   void check_deletion(const std::string& path, const SpoolInode& inode);
-  // A log's bytes must be saved once a running agent has had them for long enough.
-  void handle_write(const SpoolInode& inode);
-  void set_capturing(bool is_capturing) {
-    capture_start_time_ = is_capturing ? world_.get_time() : kNever;
-  }
 
-  // The logs that have appeared until `end` may lose the bytes that are destroyed unsent.
-  void allow_uncaptured_logs(TimePoint end) { uncaptured_end_ = std::max(uncaptured_end_, end); }
   // Without its state, an agent may save a file twice that has appeared until `end`.
   void allow_repeated_completions(TimePoint end) {
     repetition_end_ = std::max(repetition_end_, end);
@@ -42,31 +37,24 @@ class AgentChecker final : public StreamObserver {
     std::vector<const FileInstance*> instances;  // Each that it can belong to.
     std::optional<upload::Seal> seal;
     bool is_complete = false;
-    // The sealed bytes of a log, and their offset in it.
-    Buffer log_bytes;
-    std::size_t log_offset = 0;
+    std::int64_t modification_time_ns = 0;               // Of a gap record.
+    std::map<const FileInstance*, LogRange> log_ranges;  // Of the sealed bytes.
   };
   using AttemptKey = std::pair<upload::Ordinal, upload::VersionKey>;
 
   void add_attempt(const ingest::OpenRequest& open);
-  // Whether `instance` has had the sealed bytes.
-  bool match_seal(const FileInstance& instance, Attempt& attempt) const;
-  // Whether complete versions of the log have all of `content` but its trailing zeros.
-  [[nodiscard]] bool has_saved_bytes(const FileInstance& instance, Bytes content) const;
-  void check_required_bytes();
+  // Whether `instance` has had the sealed `bytes`.
+  bool match_seal(const FileInstance& instance, Bytes bytes, Attempt& attempt) const;
   [[nodiscard]] bool may_fork(const upload::VersionKey& key) const;
 
   World& world_;
   const SimulatedSpool& spool_;
+  LogChecker& log_checker_;
   std::string truck_;
   std::map<AttemptKey, Attempt> attempts_;
   std::vector<upload::VersionKey> keys_;
   std::set<upload::VersionKey> forked_keys_;
   TimePoint repetition_end_ = TimePoint::min();
-  std::map<std::uint64_t, std::vector<Buffer>> required_bytes_;  // By the number of the instance.
-  bool has_gap_record_ = false;
-  TimePoint capture_start_time_ = kNever;
-  TimePoint uncaptured_end_ = TimePoint::min();
   TimePoint fork_end_ = TimePoint::min();
 };
 

@@ -101,10 +101,9 @@ void fill_spool(SimulatedAgent& agent, FaultTimeline& timeline) {
   const auto free_bytes =
       draw_choice<std::uint64_t>(timeline.get_random(), {0, kMebibyte, 600 * kMebibyte});
   agent.get_spool().set_free_bytes(free_bytes);
-  const TimePoint end = timeline.begin_fault(
+  timeline.begin_fault(
       fmt::format("the spool of {} has free_bytes={}", agent.get_name(), free_bytes),
       [&agent] { agent.get_spool().set_free_bytes(SimulatedSpool::kDefaultFreeBytes); });
-  agent.get_checker().allow_uncaptured_logs(end);
 }
 
 void cut_modem(SimulatedAgent& agent, FaultTimeline& timeline) {

@@ -305,6 +305,9 @@ bool wait_for_export(SimulatedCluster& cluster) {
 
 std::size_t audit_cluster(SimulatedCluster& cluster) {
   if (cluster.get_world().get_violations().empty()) Auditor(cluster).run();
+  for (SimulatedAgent& agent : cluster.get_agents()) {
+    if (cluster.get_world().get_violations().empty()) agent.check_log_losses();
+  }
   return cluster.get_world().check_history();
 }
 

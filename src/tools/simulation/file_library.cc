@@ -56,14 +56,20 @@ bool FileLibrary::is_forked(const upload::VersionKey& key) const {
   return has_stream(key) && streams_.at(key).size() > 1;
 }
 
+std::optional<Bytes> FileLibrary::find_sealed_content(const upload::VersionKey& key,
+                                                      const upload::Seal& seal) const {
+  for (const Bytes content : streams_.at(key)) {
+    if (content.size() >= seal.size && compute_sha256(content.first(seal.size)) == seal.sha256)
+      return content.first(seal.size);
+  }
+  return std::nullopt;
+}
+
 FileLibrary FileLibrary::select_sealed_content(const upload::VersionKey& key,
                                                const upload::Seal& seal) const {
   FileLibrary library;
-  for (Buffer content : streams_.at(key)) {
-    if (content.size() < seal.size) continue;
-    content.resize(seal.size);
-    if (compute_sha256(content) == seal.sha256) library.streams_[key] = {content};
-  }
+  if (const auto content = find_sealed_content(key, seal))
+    library.streams_[key] = {Buffer(content->begin(), content->end())};
   return library;
 }
 

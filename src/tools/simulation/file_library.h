@@ -29,6 +29,9 @@ class FileLibrary {
     return streams_.contains(key);
   }
   [[nodiscard]] bool is_forked(const upload::VersionKey& key) const;
+  // Precondition: has_stream(key). The result is valid until the next extend_stream().
+  [[nodiscard]] std::optional<Bytes> find_sealed_content(const upload::VersionKey& key,
+                                                         const upload::Seal& seal) const;
   // A library with only the content of `key` that matches `seal`. Precondition: has_stream(key).
   [[nodiscard]] FileLibrary select_sealed_content(const upload::VersionKey& key,
                                                   const upload::Seal& seal) const;

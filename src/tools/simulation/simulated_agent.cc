@@ -9,6 +9,17 @@ namespace {
 
 constexpr tls::UnixTime kCertificateMarginSeconds = 86'400;
 
+// docs/guarantees.md assumes prompt jobs. A new log waits for a notification, and for the start and
+// the completion of this many jobs in a row.
+Duration compute_job_allowance(const AgentShape& shape) {
+  constexpr int kJobCount = 5;
+  return (1 + 2 * kJobCount) * shape.max_job_delay;
+}
+
+Duration compute_capture_delay(const AgentShape& shape) {
+  return (shape.lost_notification_probability == 0 ? 250ms : 750ms) + compute_job_allowance(shape);
+}
+
 }  // namespace
 
 SimulatedAgent::SimulatedAgent(World& world, TruckConfig config, const AgentShape& shape)
@@ -17,7 +28,9 @@ SimulatedAgent::SimulatedAgent(World& world, TruckConfig config, const AgentShap
       random_(world.draw_seed()),
       spool_(std::make_shared<SimulatedSpool>(
           world, shape.is_fat, /*is_watched=*/shape.lost_notification_probability == 0)),
-      checker_(world, *spool_, config.name),
+      log_checker_(world, *spool_, config.name, compute_capture_delay(shape),
+                   3s + compute_job_allowance(shape)),
+      checker_(world, *spool_, log_checker_, config.name),
       state_disk_(world.draw_seed()),
       host_(world, std::move(config)) {
   spool_->get_observer() = {
@@ -25,15 +38,17 @@ SimulatedAgent::SimulatedAgent(World& world, TruckConfig config, const AgentShap
       .poll_crash = [this] { return poll_crash(); },
       .handle_change =
           [this](const std::string& path) {
+            log_checker_.handle_change();
             if (!agent_ || random_.draw_bool(shape_.lost_notification_probability)) return;
             schedule_action([this, path] { agent_->handle_change(path, false); });
           },
       .handle_write =
           [this](const SpoolInode& inode) {
-            checker_.handle_write(inode);
+            log_checker_.handle_write(inode);
             if (!agent_ || random_.draw_bool(shape_.lost_notification_probability)) return;
             schedule_action([this, number = inode.stat.inode] { agent_->handle_write(number); });
           },
+      .handle_space_change = [this] { log_checker_.handle_change(); },
       .handle_agent_deletion = std::bind_front(&AgentChecker::check_deletion, &checker_)};
 }
 
@@ -58,7 +73,7 @@ void SimulatedAgent::start_process() {
   if (!agent) return world_.report_violation("an agent cannot start: " + agent.error().message);
   agent_ = std::move(*agent);
   initial_record_count_ = agent_->get_state().records.size();
-  checker_.set_capturing(spool_->is_mounted());
+  log_checker_.set_running(spool_->is_mounted());
   report_link_devices();
   host_.set_application(*this);
 }
@@ -103,7 +118,7 @@ void SimulatedAgent::report_link_devices() {
 
 void SimulatedAgent::kill_process() {
   has_crashed_ = false;
-  checker_.set_capturing(false);
+  log_checker_.set_running(false);
   agent_.reset();
   config_ = {};
   actions_.clear();
@@ -113,6 +128,7 @@ void SimulatedAgent::kill_process() {
 
 void SimulatedAgent::lose_power() {
   kill_process();
+  log_checker_.handle_power_loss();
   state_disk_.lose_power();
   spool_->lose_power();
 }
@@ -123,8 +139,12 @@ storage::SimulatedDisk& SimulatedAgent::get_state_disk() {
 }
 
 std::string SimulatedAgent::describe_state() const {
-  std::string text = fmt::format("{}: is_fat={} last_error='{}' files:", get_name(), shape_.is_fat,
-                                 agent_ ? agent_->get_status().last_error : "not running");
+  std::string text = fmt::format(
+      "{}: is_fat={} max_job_delay={:.3f} s lost_notification_probability={} last_error='{}' "
+      "files:",
+      get_name(), shape_.is_fat, to_seconds(shape_.max_job_delay),
+      shape_.lost_notification_probability,
+      agent_ ? agent_->get_status().last_error : "not running");
   for (const auto& [path, inode] : spool_->get_files()) {
     text += fmt::format(" {} ({} bytes)", path, inode->content.size());
   }

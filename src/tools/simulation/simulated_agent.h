@@ -32,6 +32,8 @@ class SimulatedAgent final : private Task, private Executor {
   // A running process starts again, as the service does.
   void mount_spool();
   void set_link_up(bool is_up);
+  // Call it once the spool is empty.
+  void check_log_losses() { log_checker_.check_losses(); }
 
   [[nodiscard]] const std::string& get_name() const { return host_.get_config().name; }
   SimulatedSpool& get_spool() { return *spool_; }
@@ -54,6 +56,7 @@ class SimulatedAgent final : private Task, private Executor {
   AgentShape shape_;
   SeededRandom random_;
   std::shared_ptr<SimulatedSpool> spool_;
+  LogChecker log_checker_;
   AgentChecker checker_;
   storage::SimulatedDisk state_disk_;
   TruckHost host_;

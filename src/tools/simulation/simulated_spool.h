@@ -11,6 +11,9 @@
 
 namespace haul::simulation {
 
+// The one file that the agent follows.
+inline constexpr const char* kLogPath = "engine.log";
+
 // Everything that one file has been since it appeared.
 struct FileInstance {
   std::uint64_t number = 0;  // From 1, in order of appearance.
@@ -21,7 +24,6 @@ struct FileInstance {
   std::uint64_t change_count = 0;  // By programs other than the agent.
   // The sizes to which power losses have cut it; see CaptureHeader::start_offset.
   std::set<std::size_t> cut_sizes;
-  bool is_updated = false;  // By a write below its end, or a truncation that has kept the instance.
 };
 
 struct SpoolInode {
@@ -47,6 +49,7 @@ struct SpoolObserver {
   std::function<bool()> poll_crash;
   std::function<void(const std::string& path)> handle_change;
   std::function<void(const SpoolInode& inode)> handle_write;
+  std::function<void()> handle_space_change;
   std::function<void(const std::string& path, const SpoolInode& inode)> handle_agent_deletion;
 };
 
@@ -83,7 +86,11 @@ class SimulatedSpool final : public agent::SpoolFileSystem {
   void set_mounted(bool is_mounted) { is_mounted_ = is_mounted; }
   [[nodiscard]] bool is_mounted() const { return is_mounted_; }
   // At 0, no file of the agent can grow.
-  void set_free_bytes(std::uint64_t free_bytes) { free_bytes_ = free_bytes; }
+  void set_free_bytes(std::uint64_t free_bytes) {
+    free_bytes_ = free_bytes;
+    observer_.handle_space_change();
+  }
+  [[nodiscard]] std::uint64_t get_free_bytes() const { return free_bytes_; }
   static constexpr std::uint64_t kDefaultFreeBytes = 32 * kGibibyte;
 
   // For the agent's captures. require_space() also fails once its process has died.

@@ -5,11 +5,6 @@
 #include "tools/simulation/random_draw.h"
 
 namespace haul::simulation {
-namespace {
-
-constexpr const char* kLogPath = "engine.log";
-
-}  // namespace
 
 SpoolWriters::SpoolWriters(World& world, SimulatedSpool& spool, TimePoint end, bool has_busy_log)
     : world_(world),
@@ -89,7 +84,6 @@ void SpoolWriters::change_log() {
     // As with an `olddir` outside the spool.
     if (random_.draw_bool(0.4)) spool_.delete_file(copy_path);
   } else if (kind < 0.97) {
-    spool_.get_files().at(kLogPath)->instance->is_updated = true;
     edit_file(kLogPath, 1, [this](Buffer& content) { rewrite_bytes(content); });
   } else {
     spool_.delete_file(kLogPath);
