@@ -31,6 +31,9 @@ export also knows the register under which it was written. An operation therefor
   alert, since that path already handles a concurrent removal.
 - **A missing object with a later committed revision is checked again.** At first this also required another tag, but S3 gives equal bytes an
   equal ETag, so a peer's rewrite between the HEAD and the quorum read was reported as a defect.
+- **A missing object is no defect while a peer has its bytes.** The pass knew only its own disk, so a replica that had evicted named the object
+  that another was writing again. It now asks the peers, before its quorum read: in the other order the peer may finish and evict in between.
+- **A version that was sent again has its earlier deletions repeated.** Only a removed version was purged, so an outdated copy kept the removed object.
 - **A purge compares its location after the tombstone's commit.** Before it, a stale server deletes from the former archive and succeeds: `CHECK_AFTER_QUORUM=false`.
 
 ## Model

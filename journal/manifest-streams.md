@@ -63,15 +63,28 @@ Time-keyed manifests are stream 0, whose numbers are their times. The study read
 | Disk of an earlier release | Reads, once |
 |---|---|
 | A single server | From its last key; its times always ascended |
-| A member that was only restarted | From a minute before its last key, as 0.2.1 did |
-| A member that may be a backup, as after a reboot | That minute; then agents upload and exports run, while `send` and queries wait for all the rest |
+| A member | From a minute before its last key; then uploads and exports run, while queries wait for all the rest |
 
-With a million time-keyed manifests (copies of one, so the index stayed small) and three servers, one run each: after a plain upgrade an agent had saved
-a file 0.5 s after the start and `send` after 0.6 s, with 27 GETs and listings. After a reboot the agent took 1.1 s. The three servers then read 2,900
-manifests a second together, the stub's limit, so `send` and queries would have waited 17 minutes. Letting them pass would keep the old wrong answer.
+At first, a member that was only restarted read just that minute, as 0.2.1 did, and after a reboot `send` waited too: with a million manifests, three
+servers read 2,900 a second together, the stub's limit, which is 17 minutes. Both were wrong. Hosts that were never rebooted can be old, and nothing
+cheaper than a listing of every key shows a manifest that a wrong clock has hidden.
 
-Not covered, since only a read of everything at every upgrade could: disks of an earlier release that return to hosts that were never rebooted, when
-wrong clocks have also hidden a manifest of that release. Nor is an ordinal that 0.2.1 reused and had not yet compared with the archive when it was stopped.
+- **A member that was only restarted skips the manifests whose SHA-256 one of its records names**, since those precede its disk. Three servers without
+  a webhook then need one LIST per 1,000 manifests and hardly a GET. Of N servers each still reads about (N - 3) / N of them. The position survives a restart.
+- **Grants skip instead of waiting**: a name gets an ordinal above 3 * 2^30, and an agent without state an epoch above 2^19, which 0.2.1 cannot have
+  reached. A hidden version of an agent still has a higher ordinal than such a `send`, so `get` ranks the time-keyed versions below it. A name whose known
+  ordinal is in an agent's epoch has only 16,383 steps, so its `send` waits.
+- **An ordinal that 0.2.1 reused and had not compared** gets 0.2.1's comparison and its marker. My first version skipped only the tombstone. The live
+  entry before it then lowered the completion's date, which is the only evidence, and the file was lost on three servers but not on one.
+
+| Rejected | Why |
+|---|---|
+| Skip by the archive's `LastModified` | Another clock; a directory has the writer's own, and a copy of the archive has none |
+| Raise the `send`'s ordinal when a hidden version appears | It misses a `send` that has its grant and no record yet |
+| A release number in `Attempt` | Exact, but in every record for ever, and no help for what 0.2.1 has stored |
+
+The skip trusts a reference that a newer peer has supplied. It can miss a hidden entry if two replicas return to old hosts while the third keeps a
+disk that has one entry of that manifest and has missed the commit of another.
 
 ## The checkpoint (not built)
 

@@ -8,8 +8,8 @@ from harness.ingest_tier import IngestTier
 from harness.releases import get_previous_binary
 from harness.s3_stub import S3Stub, make_error
 from test_archive import remove_file, run_get
-from test_archive_identity import (find_restart_evidence, use_other_hosts,
-                                   wait_for_archive_check)
+from test_archive_identity import (export_from_agent, find_restart_evidence,
+                                   use_other_hosts, wait_for_archive_check)
 
 OLD_MANIFEST_COUNT = 3000
 
@@ -56,23 +56,30 @@ def test_nothing_waits_for_the_old_manifests_after_an_upgrade(testbed, server_co
     refuse_keys(stub, old_keys)
     testbed.binary = new_binary
     tier.start()
-    check_downloads(tier.servers[0], export_files(tier, {"new": 1000}))
+    files = write_files(testbed, {"new": 1000})
+    tier.send_files(list(files))
+    check_downloads(tier.servers[0], files)
     wait_for_archive_check(tier)
 
 
-def test_possible_backups_of_the_previous_release_take_uploads_and_read_every_manifest(testbed):
+@pytest.mark.parametrize("reboots", [True, False])
+def test_old_disks_of_the_previous_release_take_uploads_and_find_hidden_manifests(testbed, reboots):
     new_binary, stub = testbed.binary, S3Stub(testbed)
     tier, old_keys = start_previous_release(testbed, stub, 3)
     files = export_files(tier, {"removed": 1000})
     with use_other_hosts(testbed, tier):
         earlier_keys = set(list_manifest_keys(stub))
         assert remove_file(tier.servers[0], files).returncode == 0
+        export_files(tier, {"sent": 1000})
+        export_from_agent(tier, "from_agent")
+        assert remove_file(tier.servers[0], export_files(tier, {"resent": 1000})).returncode == 0
         evidence_paths = [find_restart_evidence(server) for server in tier.servers]
-    for path in evidence_paths:
+    for path in evidence_paths if reboots else []:
         path.unlink()
     # As if the writer's clock had been slow.
     for key in set(list_manifest_keys(stub)) - earlier_keys:
         stub.objects[backdate_key(key, 1_800_000)] = stub.objects.pop(key)
+        old_keys.add(backdate_key(key, 1_800_000))
     refuse_keys(stub, old_keys)
     testbed.binary = new_binary
     for name in ("new", "after_restart"):
@@ -80,12 +87,41 @@ def test_possible_backups_of_the_previous_release_take_uploads_and_read_every_ma
         save_through_agent(tier, write_files(testbed, {name: 1000}))
         tier.wait_for_metric("stored_bytes", 0)
         assert run_get(tier.servers[0], "removed").returncode == 75
+    later_files = {**write_files(testbed, {"sent": 1000, "from_agent": 1000}, seed=5),
+                   **write_files(testbed, {"resent": 1000})}
+    tier.send_files(list(later_files))
+    check_downloads(tier.servers[0], later_files)
     refuse_keys(stub, set())
     wait_for_archive_check(tier)
+    check_downloads(tier.servers[0], later_files)
     assert run_get(tier.servers[0], "removed").returncode == 3
     refuse_keys(stub, old_keys)
     tier.restart_with_config(make_config(stub))
     wait_for_archive_check(tier)
+
+
+@pytest.mark.parametrize("server_count", [1, 3])
+def test_an_ordinal_that_the_previous_release_has_reused_keeps_its_file(testbed, server_count):
+    new_binary, stub = testbed.binary, S3Stub(testbed)
+    testbed.binary = get_previous_binary()
+    tier = IngestTier(testbed, make_config(stub), server_count)
+    export_from_agent(tier, "clip")
+    with use_other_hosts(testbed, tier):
+        files = export_files(tier, {"clip": 1000}, seed=5)
+        assert remove_file(tier.servers[0], files).returncode == 0
+    stub.intercept_request = lambda request: make_error(503, "SlowDown")
+    tier.start()
+    tier.send_files(files)
+    assert [server.process.stop() for server in tier.servers] == [0] * server_count
+    stub.intercept_request = lambda request: None
+    testbed.binary = new_binary
+    tier.start()
+    wait_for_archive_check(tier)
+    tier.wait_for_metric("stored_bytes", 0)
+    check_downloads(tier.servers[0], files)
+    tier.restart_with_config(make_config(stub, "rebuild_index = true"))
+    wait_for_archive_check(tier)
+    check_downloads(tier.servers[0], files)
 
 
 @pytest.mark.parametrize("server_count", [1, 3])

@@ -42,6 +42,8 @@ enum class RestoreScope : std::uint8_t {
 enum class RestoreOutcome : std::uint8_t {
   kRestored,
   kUncommitted,  // This disk does not need the state, but no cursor may pass it.
+  kSuperseded,   // Release 0.2.1 has saved the version again under an ordinal that this state
+                 // covers.
 };
 
 // Receives the number of bytes read so far, from 0 once the archive has answered. May be null.
@@ -105,6 +107,10 @@ class Coordinator {
                  });
   }
 
+  // True if another replica has all bytes of `seal` on its disk. Fails if a silent one may.
+  virtual void find_peer_copy(upload::VersionKey key, upload::Seal seal,
+                              Callback<bool> callback) = 0;
+
   // From 0. Empty unless this server is a current replica of `truck`.
   [[nodiscard]] virtual std::optional<std::size_t> get_replica_rank(
       const std::string& truck) const = 0;
@@ -122,6 +128,8 @@ class Coordinator {
   [[nodiscard]] virtual const ManifestCursors& get_manifest_cursors() const = 0;
   // This server has read and restored the manifests up to `cursors`.
   virtual void merge_manifest_cursors(const ManifestCursors& cursors) = 0;
+  // Only old manifests of earlier releases are unread. See storage/upgrade_ordinals.h.
+  virtual void note_recent_manifests_read() = 0;
   // Tells every server the cursor of the stream that this process writes.
   virtual void announce_manifest(const ManifestCursor& cursor) = 0;
   // While set on any server, no server answers an upload or a query, since "not found" and the

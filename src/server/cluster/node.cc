@@ -2,6 +2,7 @@
 
 #include "server/cluster/core/wall_clocks.h"
 #include "server/cluster/node_components.h"
+#include "server/cluster/quorum/copy_search.h"
 #include "server/cluster/quorum/sync_operation.h"
 
 namespace haul::cluster {
@@ -78,6 +79,13 @@ void Node::restore_state(VersionKey key, UploadState state,
   });
 }
 
+void Node::find_peer_copy(VersionKey key, upload::Seal seal, Callback<bool> callback) {
+  Context& context = components_->context;
+  context.post_event([&context, key = std::move(key), seal, callback = std::move(callback)] {
+    cluster::find_peer_copy(context, key, seal, callback);
+  });
+}
+
 std::optional<std::size_t> Node::get_replica_rank(const std::string& truck) const {
   const Context& context = components_->context;
   if (!context.placement) return std::nullopt;
@@ -106,6 +114,10 @@ const catalog::ManifestCursors& Node::get_manifest_cursors() const {
 
 void Node::merge_manifest_cursors(const catalog::ManifestCursors& cursors) {
   components_->manifest_cursors.merge_cursors(cursors);
+}
+
+void Node::note_recent_manifests_read() {
+  components_->context.recovery.mark_recent_manifests_read();
 }
 
 void Node::announce_manifest(const catalog::ManifestCursor& cursor) {

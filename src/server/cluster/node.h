@@ -53,6 +53,7 @@ class Node final : public Task, public catalog::Coordinator {
   void commit_state(VersionKey key, UploadState state, Callback<> callback) override;
   void restore_state(VersionKey key, UploadState state,
                      Callback<catalog::RestoreOutcome> callback) override;
+  void find_peer_copy(VersionKey key, upload::Seal seal, Callback<bool> callback) override;
   [[nodiscard]] std::optional<std::size_t> get_replica_rank(
       const std::string& truck) const override;
   [[nodiscard]] std::optional<ClusterId> get_cluster_id() const override;
@@ -62,6 +63,7 @@ class Node final : public Task, public catalog::Coordinator {
   [[nodiscard]] bool needs_archive_check() const override;
   [[nodiscard]] const catalog::ManifestCursors& get_manifest_cursors() const override;
   void merge_manifest_cursors(const catalog::ManifestCursors& cursors) override;
+  void note_recent_manifests_read() override;
   void announce_manifest(const catalog::ManifestCursor& cursor) override;
   void set_rebuilding(bool is_rebuilding) override;
   [[nodiscard]] const catalog::ArchiveRegister& get_archive_register() const override;

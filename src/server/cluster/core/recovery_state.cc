@@ -23,6 +23,8 @@ void RecoveryState::update_pending_check(const CatchUpState& partitions, bool ha
   is_check_pending_ =
       has_archive && ((needs_archive_check_ && partitions.has_partition_without_archive_check()) ||
                       partitions.has_current_unfilled_partition());
+  awaits_only_old_manifests_ = is_check_pending_ && has_read_recent_manifests_ &&
+                               !partitions.has_current_unfilled_partition();
   if (is_check_pending_ && !may_lack_history_ && check_period_end_ == kNever) {
     check_period_end_ = now + kCheckPeriod;
   }

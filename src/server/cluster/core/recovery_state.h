@@ -28,6 +28,8 @@ class RecoveryState {
   [[nodiscard]] bool is_checked() const { return !may_lack_history_ && !needs_archive_check_; }
   // While true, "not found", the latest version and a granted ordinal could be wrong.
   [[nodiscard]] bool is_check_pending() const { return is_check_pending_; }
+  // The pending check lacks only old manifests of earlier releases, which no upload waits for.
+  [[nodiscard]] bool awaits_only_old_manifests() const { return awaits_only_old_manifests_; }
   // A check usually ends within this period, so queries and readiness wait for it.
   [[nodiscard]] bool is_in_check_period(TimePoint now) const;
   // The exporter reads every manifest, or has found a conflict.
@@ -39,6 +41,7 @@ class RecoveryState {
 
   void mark_verified() { may_lack_history_ = false; }
   void mark_checked() { needs_archive_check_ = false; }
+  void mark_recent_manifests_read() { has_read_recent_manifests_ = true; }
   // Call it after each change of `partitions` and after mark_checked().
   void update_pending_check(const CatchUpState& partitions, bool has_archive, TimePoint now);
   void set_rebuild_requested(bool is_requested) { is_rebuild_requested_ = is_requested; }
@@ -49,6 +52,8 @@ class RecoveryState {
   bool may_lack_history_;
   bool needs_archive_check_ = true;
   bool is_check_pending_ = false;
+  bool has_read_recent_manifests_ = false;
+  bool awaits_only_old_manifests_ = false;
   bool is_rebuild_requested_ = false;
   TimePoint check_period_end_ = kNever;
   std::set<ServerId> rebuilding_peers_;

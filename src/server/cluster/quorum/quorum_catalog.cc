@@ -1,10 +1,12 @@
 #include "server/cluster/quorum/quorum_catalog.h"
 
+#include "server/catalog/manifest_cursor.h"
 #include "server/cluster/core/wall_clocks.h"
 #include "server/cluster/quorum/compared_read.h"
 #include "server/cluster/quorum/list_operation.h"
 #include "server/cluster/quorum/read_operation.h"
 #include "server/cluster/quorum/removal.h"
+#include "server/storage/upgrade_ordinals.h"
 
 namespace haul::cluster {
 namespace {
@@ -43,9 +45,27 @@ std::vector<CatalogEntry> make_entries_with_hidden(const Versions& versions, boo
   return entries;
 }
 
+// An agent's version from before the upgrade may have been unknown when a `send` got its ordinal.
+std::vector<CatalogEntry> make_candidates(const catalog::VersionQuery& query,
+                                          const Versions& versions) {
+  std::vector<CatalogEntry> entries = make_entries(versions);
+  const auto is_later_send = [&](const CatalogEntry& entry) {
+    return storage::is_upgrade_name_ordinal(entry.ordinal) && query.filter.matches(entry) &&
+           (entry.is_complete() || (query.allow_partial && !query.filter.sha256));
+  };
+  if (std::ranges::none_of(entries, is_later_send)) return entries;
+  std::erase_if(entries, [&](const CatalogEntry& entry) {
+    const UploadState& state =
+        std::ranges::find(versions, entry.key, &ListedVersion::key)->committed.state;
+    return state.manifest && state.manifest->stream == catalog::kTimeKeyedStream &&
+           state.archived_attempt.ordinal == entry.ordinal && entry.ordinal.get_epoch() > 0;
+  });
+  return entries;
+}
+
 Expected<CatalogEntry> select_replicated_version(const catalog::VersionQuery& query,
                                                  const Versions& versions) {
-  Expected<CatalogEntry> entry = select_version(query, make_entries(versions));
+  Expected<CatalogEntry> entry = select_version(query, make_candidates(query, versions));
   if (entry && !entry->is_complete()) entry->read_state = std::make_shared<Sha256State>();
   if (!entry || entry->is_replicated) return entry;
   const auto version = std::ranges::find(versions, entry->key, &ListedVersion::key);

@@ -1,7 +1,10 @@
 #include "server/cluster/recovery/index_restoration.h"
 
+#include <algorithm>
+
 #include "server/cluster/quorum/sync_operation.h"
 #include "server/cluster/recovery/cluster_identity.h"
+#include "server/storage/upgrade_ordinals.h"
 
 namespace haul::cluster {
 namespace {
@@ -15,6 +18,27 @@ bool presumes_delivery(const UploadState& archived) {
   return !archived.manifest && !archived.completions.empty() &&
          archived.completions.back().attempt.migrated_generation != 0 &&
          archived.completions.back().is_notified;
+}
+
+// Only the ordinal of a `send` in an agent's epoch can cover one that was granted later.
+bool may_be_superseded(const UploadState& archived) {
+  const upload::Ordinal ordinal = archived.latest_attempt.ordinal;
+  return archived.manifest && archived.manifest->stream == catalog::kTimeKeyedStream &&
+         archived.latest_attempt.migrated_generation == 0 && ordinal.get_epoch() > 0 &&
+         ordinal.value % (1U << upload::Ordinal::kStepBits) != 0;
+}
+
+// The servers saved the version again before they had read `archived`. Release 0.2.1 left only the
+// dates as evidence of that.
+bool has_reused_ordinal(const UploadState& committed, const UploadState& archived) {
+  if (!committed.is_complete()) return false;
+  const storage::Completion& latest = committed.completions.back();
+  const auto is_earlier = [&](const storage::Completion& completion) {
+    return completion.unix_seconds < latest.unix_seconds;
+  };
+  return latest.attempt.migrated_generation == 0 && latest.attempt <= archived.latest_attempt &&
+         (storage::is_upgrade_name_ordinal(latest.attempt.ordinal) ||
+          std::ranges::all_of(archived.completions, is_earlier));
 }
 
 UploadState keep_pending_event(const UploadState& local, UploadState archived) {
@@ -58,11 +82,28 @@ void IndexRestoration::store_version(const catalog::Version& version,
       }));
 }
 
+void IndexRestoration::restore_version(const catalog::Version& version,
+                                       const Callback<RestoreOutcome>& callback) {
+  if (!may_be_superseded(version.state) || metadata_.is_blank())
+    return merge_version(version, callback);
+  read_version(context_, version.key, SyncGoal::kState,
+               [this, version, callback](const Expected<CommittedVersion, SyncFailure>& committed) {
+                 if (!committed) return callback(make_unexpected(committed.error().error));
+                 if (!has_reused_ordinal(committed->state, version.state))
+                   return merge_version(version, callback);
+                 // Even without a tombstone, a merge would lower the date of the completion.
+                 callback(version.state.is_covered(committed->state.completions.back().attempt) &&
+                                  !version.state.is_complete()
+                              ? RestoreOutcome::kSuperseded
+                              : RestoreOutcome::kRestored);
+               });
+}
+
 // The replicas of other trucks read the same manifests. A cursor needs a commit of each entry,
 // since its writer may not have made one yet, except in the time-keyed stream, whose writers have
 // stopped.
-void IndexRestoration::restore_version(const catalog::Version& version,
-                                       const Callback<RestoreOutcome>& callback) {
+void IndexRestoration::merge_version(const catalog::Version& version,
+                                     const Callback<RestoreOutcome>& callback) {
   const bool is_full_restore = context_.recovery.is_rebuild_requested() ||
                                context_.recovery.may_lack_history() || metadata_.is_blank();
   const bool is_own = !context_.placement ||

@@ -25,6 +25,8 @@ class IndexRestoration {
   [[nodiscard]] const std::string& get_failure() const { return failure_; }
 
  private:
+  void merge_version(const catalog::Version& version,
+                     const Callback<catalog::RestoreOutcome>& callback);
   void commit_version(const catalog::Version& version, const Callback<>& callback);
   void store_version(const catalog::Version& version,
                      const Callback<catalog::RestoreOutcome>& callback);

@@ -2,12 +2,19 @@
 
 #include "server/cluster/quorum/reserve_operation.h"
 #include "server/cluster/replica/highest_ordinal.h"
+#include "server/storage/upgrade_ordinals.h"
 
 namespace haul::cluster {
 namespace {
 
 // For one key. Reservations that time out are repeated while a blocked disk holds the first.
 constexpr std::size_t kMaxQueuedGrantCount = 64;
+
+Error make_unread_archive_error() {
+  return {ErrorCause::kUnavailable,
+          "it has not read the export target since its start, so it may not know the latest "
+          "version; see its status"};
+}
 
 }  // namespace
 
@@ -29,22 +36,27 @@ void GrantService::start_grant(Queues::iterator queue) {
   GrantReply& reply = queue->second.front().reply;
   reply.standing = copies_.get_standing(queue->first.truck);
   if (!reply.standing.is_current) return finish_grant(queue, std::nullopt);
-  if (queue->second.front().needs_history && context_.recovery.is_check_pending()) {
-    return finish_grant(queue, Error{ErrorCause::kUnavailable,
-                                     "it has not read the export target since its start, so it "
-                                     "may not know the latest version; see its status"});
+  const bool lacks_history =
+      queue->second.front().needs_history && context_.recovery.is_check_pending();
+  if (lacks_history && !context_.recovery.awaits_only_old_manifests()) {
+    return finish_grant(queue, make_unread_archive_error());
   }
   if (!queue->first.name.empty()) {
-    return find_highest_ordinal(context_, queue->first,
-                                [this, queue](const Expected<upload::Ordinal>& highest) {
-                                  if (!highest) return finish_grant(queue, highest.error());
-                                  queue->second.front().reply.highest_ordinal = *highest;
-                                  decide_grant(queue);
-                                });
+    return find_highest_ordinal(
+        context_, queue->first,
+        [this, queue, lacks_history](const Expected<upload::Ordinal>& highest) {
+          if (!highest) return finish_grant(queue, highest.error());
+          // An agent's epoch has too few steps to skip the unknown ones.
+          if (lacks_history && highest->get_epoch() > 0)
+            return finish_grant(queue, make_unread_archive_error());
+          queue->second.front().reply.highest_ordinal =
+              lacks_history ? std::max(*highest, storage::kUpgradeNameOrdinal) : *highest;
+          decide_grant(queue);
+        });
   }
-  reply.highest_ordinal =
-      upload::Ordinal::create(context_.store.get_highest_epoch(queue->first.truck), 0)
-          .value_or(upload::Ordinal{});
+  const std::uint64_t highest_epoch = std::max(context_.store.get_highest_epoch(queue->first.truck),
+                                               lacks_history ? storage::kUpgradeEpoch : 0);
+  reply.highest_ordinal = upload::Ordinal::create(highest_epoch, 0).value_or(upload::Ordinal{});
   decide_grant(queue);
 }
 

@@ -4,7 +4,6 @@
 #include <memory>
 
 #include "server/exporter/manifest/manifest.h"
-#include "server/exporter/manifest/upgrade_cursor.h"
 
 namespace haul::exporter {
 
@@ -50,10 +49,13 @@ IndexRebuild::Pass IndexRebuild::plan_pass(RestoreScope scope) const {
   if (scope != RestoreScope::kAll) pass.start_cursors = context_.coordinator.get_manifest_cursors();
   if (scope != RestoreScope::kAll && !pass.start_cursors.contains(kTimeKeyedStream)) {
     const UpgradeCursor cursor = get_upgrade_cursor(context_);
-    if (trusts_upgrade_cursor_ || scope == RestoreScope::kRecent) {
-      pass.start_cursors[kTimeKeyedStream] = cursor.number;
-      pass.omits_time_keys = !trusts_upgrade_cursor_ && cursor.number > 0;
-    }
+    const bool has_old_keys = !context_.is_single_server && cursor.number > 0;
+    pass.reads_old_time_keys =
+        has_old_keys && has_read_recent_time_keys_ && scope == RestoreScope::kUnread;
+    pass.omits_time_keys = has_old_keys && !pass.reads_old_time_keys;
+    pass.start_cursors[kTimeKeyedStream] =
+        pass.reads_old_time_keys ? cursor.read_number : cursor.number;
+    if (pass.reads_old_time_keys && trusts_upgrade_cursor_) pass.stage = Stage::kReferences;
     pass.progress.last_optional_number = cursor.last_number;
     // The manifests of format 1 may be another installation's, and would mark events as delivered.
     if (!has_upgrade_cursor(context_.store) && layout.is_owner && context_.is_single_server &&
@@ -62,7 +64,7 @@ IndexRebuild::Pass IndexRebuild::plan_pass(RestoreScope scope) const {
     }
   }
   pass.end_cursors = pass.start_cursors;
-  pass.listings = pass.stage == Stage::kStreams
+  pass.listings = pass.stage != Stage::kCompareFormat1
                       ? ManifestListing::plan_listings(layout, pass.start_cursors)
                       : std::vector{ManifestListing::plan_format1_listing()};
   return pass;
@@ -85,14 +87,25 @@ void IndexRebuild::run_step() {
   if (const auto scope = std::exchange(requested_scope_, std::nullopt)) {
     pass_ = plan_pass(*scope);
     // The whole time-keyed stream may take hours.
-    if (scope == RestoreScope::kUnread && !trusts_upgrade_cursor_ &&
-        !pass_->start_cursors.contains(kTimeKeyedStream)) {
-      context_.archive.set_index_phase(IndexPhase::kStalled);
-    }
+    if (pass_->reads_old_time_keys) context_.archive.set_index_phase(IndexPhase::kStalled);
   }
+  if (pass_->stage == Stage::kReferences) return scan_references();
   if (!pass_->listed_keys.empty()) return restore_keys(pass_->listed_keys);
   std::erase_if(pass_->listings, std::mem_fn(&ManifestListing::is_finished));
   pass_->listings.empty() ? start_next_stage() : list_pages();
+}
+
+void IndexRebuild::scan_references() {
+  const auto handle_page = [this](const Expected<storage::ScanPage>& page) {
+    if (!page) return handle_failure(page.error());
+    for (const storage::UploadRecord& record : page->records) {
+      if (record.state.manifest) pass_->referenced_manifests.add_reference(*record.state.manifest);
+    }
+    pass_->scanned_key = page->next;
+    if (!page->next) pass_->stage = Stage::kStreams;
+    timer_.time = TimePoint{};
+  };
+  context_.store.scan_records({.after = pass_->scanned_key}, context_.defer_callback(handle_page));
 }
 
 void IndexRebuild::list_pages() {
@@ -130,7 +143,15 @@ void IndexRebuild::restore_keys(std::vector<std::string> keys) {
       const auto [stream, number] = get_manifest_position(key);
       pass_->end_cursors[stream] = std::max(pass_->end_cursors[stream], number);
     }
+    // Further manifests may have the last time.
+    if (const std::uint64_t number = pass_->end_cursors[kTimeKeyedStream];
+        pass_->reads_old_time_keys && number > 0 && pass_->progress.damaged_keys.empty()) {
+      store_read_number(context_, number - 1);
+    }
   };
+  std::erase_if(keys,
+                std::bind_front(&ReferencedManifests::contains, &pass_->referenced_manifests));
+  if (keys.empty()) return handle_result({});
   restore_manifests(
       context_, std::move(keys),
       pass_->stage == Stage::kCompareFormat1 ? RestoreMode::kCompare : RestoreMode::kCommit,
@@ -187,8 +208,11 @@ void IndexRebuild::finish_pass() {
   const bool omits_time_keys = pass_->omits_time_keys;
   if (omits_time_keys) cursors.erase(kTimeKeyedStream);
   context_.coordinator.merge_manifest_cursors(cursors);
-  complete_index();
-  if (omits_time_keys) request_pass(RestoreScope::kUnread);
+  if (!omits_time_keys || pass_->scope == RestoreScope::kRecent) complete_index();
+  if (!omits_time_keys) return;
+  has_read_recent_time_keys_ = true;
+  context_.coordinator.note_recent_manifests_read();
+  request_pass(RestoreScope::kUnread);
 }
 
 void IndexRebuild::complete_index() {

@@ -6,6 +6,7 @@
 #include "server/exporter/core/retry_timer.h"
 #include "server/exporter/manifest/manifest_listing.h"
 #include "server/exporter/manifest/manifest_restore.h"
+#include "server/exporter/manifest/upgrade_cursor.h"
 
 namespace haul::exporter {
 
@@ -24,6 +25,7 @@ class IndexRebuild final : public Task {
  private:
   enum class Stage : std::uint8_t {
     kCompareFormat1,
+    kReferences,  // Scans the index for the time-keyed manifests that need no read.
     kStreams,
     kFormat1,  // Last, since only the other manifests know the undelivered events.
     kDamaged,
@@ -34,7 +36,12 @@ class IndexRebuild final : public Task {
     Stage stage = Stage::kStreams;
     catalog::ManifestCursors start_cursors;
     catalog::ManifestCursors end_cursors;
+    // After an upgrade, the first pass omits the old time-keyed manifests, and the second reads
+    // them.
     bool omits_time_keys = false;
+    bool reads_old_time_keys = false;
+    ReferencedManifests referenced_manifests;
+    std::optional<upload::VersionKey> scanned_key;
     std::vector<ManifestListing> listings;
     std::vector<std::string> listed_keys;  // Until they are restored.
     std::uint64_t manifest_count = 0;
@@ -44,6 +51,7 @@ class IndexRebuild final : public Task {
   void request_pass(catalog::RestoreScope scope);
   [[nodiscard]] Pass plan_pass(catalog::RestoreScope scope) const;
   void run_step();
+  void scan_references();
   void list_pages();
   void restore_keys(std::vector<std::string> keys);
   void start_next_stage();
@@ -57,6 +65,7 @@ class IndexRebuild final : public Task {
   std::optional<Pass> pass_;
   std::optional<catalog::RestoreScope> requested_scope_;  // Of the pass that replaces `pass_`.
   bool is_full_pass_required_ = false;
+  bool has_read_recent_time_keys_ = false;
   std::vector<Callback<>> callbacks_;
 };
 

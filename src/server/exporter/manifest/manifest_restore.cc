@@ -4,6 +4,7 @@
 
 #include "server/exporter/core/operation.h"
 #include "server/exporter/manifest/manifest.h"
+#include "server/exporter/object/object_write.h"
 
 namespace haul::exporter {
 namespace {
@@ -126,9 +127,15 @@ class ManifestRestore final : public Operation<> {
     ++commit_count_;
     if (mode_ == RestoreMode::kCompare) return compare_version(version);
     const std::uint64_t stream = version.state.manifest ? version.state.manifest->stream : 0;
+    std::string marker_key =
+        stream == catalog::kTimeKeyedStream && version.state.removed_attempt.is_set()
+            ? make_superseded_key(layout_, version)
+            : "";
     context_.coordinator.restore_state(
         std::move(version.key), std::move(version.state),
-        bind_step([this, stream](const Expected<catalog::RestoreOutcome>& outcome) {
+        bind_step([this, stream, marker_key = std::move(marker_key)](
+                      const Expected<catalog::RestoreOutcome>& outcome) {
+          if (outcome == catalog::RestoreOutcome::kSuperseded) return write_marker(marker_key);
           --commit_count_;
           if (outcome) ++context_.statistics.restored_manifest_count;
           if (!outcome) failure_ = outcome.error();
@@ -137,6 +144,15 @@ class ManifestRestore final : public Operation<> {
           }
           send_requests();
         }));
+  }
+
+  void write_marker(const std::string& key) {
+    store_metadata(context_, key, Payload::create({'\n'}),
+                   bind_step([this](const Expected<StoredObject>& result) {
+                     --commit_count_;
+                     if (!result) failure_ = result.error();
+                     send_requests();
+                   }));
   }
 
   void compare_version(const catalog::Version& version) {

@@ -204,13 +204,33 @@ class UpgradedStreamTest : public ManifestStreamTest {
   std::string later_key_;
 };
 
-TEST_F(UpgradedStreamTest, AMemberWithItsOwnDiskReadsOnlyTheLastMinuteAndOnlyOnce) {
+TEST_F(UpgradedStreamTest, AMemberWithItsOwnDiskReadsOnceWhatItsRecordsDoNotName) {
+  coordinator_->rank.reset();  // No export replaces a reference.
+  for (const auto& [key, object] : bucket_.objects) {
+    if (get_manifest_position(key).number == 0) continue;
+    const catalog::Version version = parse_manifest(key, object.content.view).value().at(0);
+    if (version.key.name.size() > 4) continue;
+    harness_->get_store().merge_state(version.key, version.state, [](const auto&) {});
+  }
+  run_for(1s);
   for (int start_count = 0; start_count < 2; ++start_count) {
     restart_server();
     restore_index(RestoreScope::kUnread);
-    EXPECT_TRUE(is_restored(skewed_file_) && is_restored(later_file_));
-    EXPECT_EQ(request_counts_[RequestKind::kGet], 2U);
+    EXPECT_TRUE(is_restored(skewed_file_) && is_restored(later_file_) && is_restored(hidden_file_));
+    EXPECT_EQ(request_counts_[RequestKind::kGet], 3U);
   }
+}
+
+TEST_F(UpgradedStreamTest, TheReadOfTheOldManifestsContinuesAfterARestart) {
+  restart_server();
+  exporter_->restore_index(RestoreScope::kUnread, [](const auto&) {});
+  ASSERT_TRUE(
+      harness_->run_until([&] { return request_counts_[RequestKind::kGet] > kOldCount / 2; }));
+  EXPECT_TRUE(coordinator_->has_read_recent_manifests);
+  restart_server();
+  restore_index(RestoreScope::kUnread);
+  EXPECT_TRUE(is_restored(hidden_file_));
+  EXPECT_LT(request_counts_[RequestKind::kGet], kOldCount + 50);
 }
 
 TEST_F(UpgradedStreamTest, ASingleServerReadsFromItsLastKeyAlsoAfterAReboot) {

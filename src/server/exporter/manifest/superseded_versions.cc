@@ -19,6 +19,11 @@ std::int64_t find_last_completion_seconds(const storage::UploadState& state) {
 
 }  // namespace
 
+std::string make_superseded_key(const KeyLayout& layout, const catalog::Version& version) {
+  return fmt::format("{}{}-{}", layout.get_superseded_prefix(), hash_version_key(version.key),
+                     find_last_completion_seconds(version.state));
+}
+
 void SupersededVersions::add_marker(std::string_view key) {
   const std::string name(key.substr(key.rfind('/') + 1));
   const std::size_t separator_index = name.find('-');

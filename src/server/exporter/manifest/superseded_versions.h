@@ -8,6 +8,8 @@
 
 namespace haul::exporter {
 
+std::string make_superseded_key(const KeyLayout& layout, const catalog::Version& version);
+
 class SupersededVersions {
  public:
   // Ignores a key that is not a marker's.

@@ -1,8 +1,11 @@
 #include "server/exporter/manifest/upgrade_cursor.h"
 
 #include <algorithm>
+#include <charconv>
 #include <string>
 
+#include "base/codec.h"
+#include "base/tagged_codec.h"
 #include "server/exporter/manifest/manifest.h"
 
 namespace haul::exporter {
@@ -12,6 +15,7 @@ namespace {
 constexpr const char* kLastManifestKey = "export_last_manifest";
 constexpr const char* kMedianManifestKey = "export_median_manifest";
 constexpr const char* kUnverifiedUpgradeKey = "export_unverified_upgrade";
+constexpr const char* kReadNumberKey = "export_upgrade_position";
 // Members of those releases wrote no manifest this far below a time that another one had stored.
 constexpr std::uint64_t kMaxSkewMilliseconds = 60'000;
 
@@ -37,7 +41,34 @@ UpgradeCursor get_upgrade_cursor(const Context& context) {
   const std::uint64_t median_number = get_stored_number(context, kMedianManifestKey);
   const std::uint64_t number =
       std::min(last_number, median_number > 0 ? median_number : UINT64_MAX);
-  return {last_number, number - std::min(number, kMaxSkewMilliseconds)};
+  const auto position =
+      decode_tagged<catalog::ManifestCursor>(Bytes(context.store.get_metadata(kReadNumberKey)));
+  return {last_number, number - std::min(number, kMaxSkewMilliseconds),
+          position ? position->number : 0};
+}
+
+// If the write fails, a restart only repeats reads.
+void store_read_number(Context& context, std::uint64_t number) {
+  if (context.store.is_disk_full()) return;
+  context.store.put_metadata(
+      kReadNumberKey, encode_tagged(catalog::ManifestCursor{catalog::kTimeKeyedStream, number}),
+      [](const Expected<>&) {});
+}
+
+void ReferencedManifests::add_reference(const storage::ManifestReference& reference) {
+  if (reference.stream == catalog::kTimeKeyedStream)
+    hashes_.insert(load_big_endian<std::uint64_t>(reference.sha256.data()));
+}
+
+bool ReferencedManifests::contains(const std::string& manifest_key) const {
+  constexpr std::size_t kDigitCount = 2 * sizeof(Sha256Digest);
+  if (hashes_.empty() || manifest_key.size() < kDigitCount ||
+      get_manifest_position(manifest_key).stream != catalog::kTimeKeyedStream)
+    return false;
+  const char* digits = manifest_key.data() + manifest_key.size() - kDigitCount;
+  std::uint64_t hash = 0;
+  std::from_chars(digits, digits + 2 * sizeof(hash), hash, 16);
+  return hashes_.contains(hash);
 }
 
 bool check_upgrade_cursor(Context& context) {

@@ -24,6 +24,9 @@ class ScriptedCoordinator final : public catalog::Coordinator {
                      Callback<std::vector<catalog::SizedVersion>> callback) override;
   void commit_state(upload::VersionKey key, storage::UploadState state,
                     Callback<> callback) override;
+  void find_peer_copy(upload::VersionKey key, upload::Seal, Callback<bool> callback) override {
+    callback(peer_copies.contains(key));
+  }
   [[nodiscard]] std::optional<std::size_t> get_replica_rank(const std::string&) const override {
     return rank;
   }
@@ -40,6 +43,7 @@ class ScriptedCoordinator final : public catalog::Coordinator {
     return manifest_cursors;
   }
   void merge_manifest_cursors(const catalog::ManifestCursors& cursors) override;
+  void note_recent_manifests_read() override { has_read_recent_manifests = true; }
   void announce_manifest(const catalog::ManifestCursor& cursor) override { announcement = cursor; }
   void set_rebuilding(bool value) override { is_rebuilding = value; }
   [[nodiscard]] const catalog::ArchiveRegister& get_archive_register() const override {
@@ -60,6 +64,8 @@ class ScriptedCoordinator final : public catalog::Coordinator {
   catalog::ManifestCursors manifest_cursors;
   catalog::ManifestCursor announcement;
   std::set<upload::VersionKey> uncommittable_keys;
+  std::set<upload::VersionKey> peer_copies;
+  bool has_read_recent_manifests = false;
   bool is_checked = false;
   bool is_history_unverified = false;
   bool is_id_known = true;

@@ -133,6 +133,35 @@ TEST_F(ArchiveVerificationTest, ObjectThatAPeerRewritesWithAnEqualTagIsNoDefect)
   select_fault_ = nullptr;
 }
 
+TEST_F(ArchiveVerificationTest, ObjectThatAPeerHasTheBytesOfIsAwaited) {
+  const TestFile file = export_file(make_test_file("clip", 1000));
+  change_location();
+  auto object = bucket_.objects.extract(make_content_key(file));
+  coordinator_->peer_copies.insert(file.key);
+  move_archive();
+  run_for(1min);
+  EXPECT_EQ(get_register().round.state, RoundState::kRunning);
+  EXPECT_EQ(get_record(file).state.exports.at(0).status, storage::ObjectStatus::kLost);
+  bucket_.objects.insert(std::move(object));
+  coordinator_->peer_copies.clear();
+  run_for(1min);
+  EXPECT_EQ(get_register().round.state, RoundState::kPassed);
+}
+
+TEST_F(ArchiveVerificationTest, RemovalOfAFileThatWasSentAgainIsRepeated) {
+  TestFile file = export_file(make_test_file("clip", 1000));
+  const MemoryBucket::Object removed_object = bucket_.objects.at(make_content_key(file));
+  ASSERT_TRUE(remove_file(file));
+  ++file.attempt.ordinal.value;
+  export_file(file);
+  change_location();
+  bucket_.objects[make_content_key(file)] = removed_object;
+  move_archive();
+  run_for(10s);
+  EXPECT_EQ(get_register().round.state, RoundState::kPassed);
+  EXPECT_EQ(list_data_keys(), std::vector{make_attempt_key(file)});
+}
+
 TEST_F(ArchiveVerificationTest, DefectsBeyondTheListAreCountedAndTheResultSurvivesARestart) {
   export_files(catalog::kMaxListedDefectCount + 50);
   change_location();

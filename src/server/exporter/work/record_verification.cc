@@ -13,6 +13,22 @@ namespace {
 
 using storage::ExportRecord;
 
+// What a removal has deleted before the version was sent again. Later attempts use other keys.
+std::vector<std::string> list_deleted_keys(const KeyLayout& layout,
+                                           const CommittedVersion& committed) {
+  const storage::UploadState& state = committed.version.state;
+  std::vector<std::string> keys;
+  for (const ExportRecord& object : state.exports) {
+    if (object.status != storage::ObjectStatus::kDeleted || !state.is_covered(object.attempt) ||
+        !object.key.starts_with(layout.get_root()) || is_key_reused(committed, object.key))
+      continue;
+    keys.push_back(object.key);
+    if (auto list_key = find_hash_list_key(object.key, object.size))
+      keys.push_back(std::move(*list_key));
+  }
+  return keys;
+}
+
 class RecordVerification final : public Operation<VerificationResult> {
  public:
   RecordVerification(Context& context, ManifestWriter& manifests, upload::VersionKey key,
@@ -42,19 +58,28 @@ class RecordVerification final : public Operation<VerificationResult> {
       }
       if (current) return check_next_object();
       if (current.error().is_temporary()) return finish(make_unexpected(current.error()));
-      read_committed_version(
-          context_.coordinator, key_, record_.state.seal,
-          bind_success_step([this, object, error = current.error()](const auto& committed) {
-            handle_defect(object, error, committed.version.state);
-          }));
+      find_copy(object, current.error());
     };
     check_recorded_object(context_, key_, object, CheckDepth::kVerification,
                           bind_step(handle_result));
   }
 
+  // It precedes the read, since a replica frees its copy only after it has recorded the new object.
+  void find_copy(const ExportRecord& object, const Error& error) {
+    auto read_state = bind_success_step([this, object, error](bool has_peer_copy) {
+      read_committed_version(context_.coordinator, key_, record_.state.seal,
+                             bind_success_step([=, this](const CommittedVersion& committed) {
+                               handle_defect(object, error, committed.version.state, has_peer_copy);
+                             }));
+    });
+    if (object.is_partial || !object.sha256 || record_.copy.is_verified())
+      return read_state(Expected<bool>(false));
+    context_.coordinator.find_peer_copy(key_, {object.size, *object.sha256}, std::move(read_state));
+  }
+
   // This disk may have missed a removal, or a later write of the object.
   void handle_defect(const ExportRecord& object, const Error& error,
-                     const storage::UploadState& committed) {
+                     const storage::UploadState& committed, bool has_peer_copy) {
     const std::vector<ExportRecord> needed = list_needed_objects(committed);
     const auto current = std::ranges::find(needed, object.key, &ExportRecord::key);
     if (current == needed.end() || committed.has_pending_intent()) return check_next_object();
@@ -67,9 +92,19 @@ class RecordVerification final : public Operation<VerificationResult> {
       objects_.push_back(*current);
       return check_next_object();
     }
-    if (is_lost && !object.is_partial && needs_object(committed, record_.copy)) {
-      return finish(
-          make_error(ErrorCause::kUnavailable, "object {} is being written again", object.key));
+    const auto rewrite_error =
+        make_error(ErrorCause::kUnavailable, "object {} is being written again", object.key);
+    if (is_lost && !object.is_partial &&
+        (needs_object(committed, record_.copy) || (has_peer_copy && committed.is_complete())))
+      return finish(rewrite_error);
+    // An unconfirmed location proves no loss, but only the record of one starts the peer's write.
+    if (!is_lost && has_peer_copy && error.cause == ErrorCause::kDamaged &&
+        context_.archive.get_external_check() && context_.archive.is_writable()) {
+      ExportRecord lost = *current;
+      lost.status = storage::ObjectStatus::kLost;
+      return context_.coordinator.commit_state(
+          key_, {.exports = {lost}},
+          bind_success_step([this, rewrite_error] { finish(rewrite_error); }));
     }
     result_.defects.push_back({object.key, error.message});
     check_next_object();
@@ -78,10 +113,29 @@ class RecordVerification final : public Operation<VerificationResult> {
   // A copy of the archive may precede the removal.
   void purge_objects() {
     const storage::UploadState& state = record_.state;
-    if (!state.is_removed() || state.kept_attempt >= state.removed_attempt) return check_entry();
+    if (state.kept_attempt >= state.removed_attempt) return check_entry();
+    if (!state.is_removed()) {
+      return read_committed_version(context_.coordinator, key_, state.seal,
+                                    bind_success_step([this](const CommittedVersion& committed) {
+                                      deleted_keys_ = list_deleted_keys(
+                                          context_.archive.get_layout(), committed);
+                                      repeat_next_deletion();
+                                    }));
+    }
     purge_version(context_, manifests_, key_, state.seal, bind_step([this](const auto& result) {
                     if (record_outcome(get_outcome(result))) check_entry();
                   }));
+  }
+
+  void repeat_next_deletion() {
+    if (deleted_keys_.empty()) return check_entry();
+    if (const Expected<> writable = context_.archive.check_writable(); !writable)
+      return finish(make_unexpected(writable.error()));
+    const std::string key = std::move(deleted_keys_.back());
+    deleted_keys_.pop_back();
+    context_.target->delete_object(key, bind_step([this](const Expected<>& result) {
+                                     if (record_outcome(result)) repeat_next_deletion();
+                                   }));
   }
 
   void check_entry() {
@@ -108,7 +162,8 @@ class RecordVerification final : public Operation<VerificationResult> {
   ManifestWriter& manifests_;
   upload::VersionKey key_;
   storage::UploadRecord record_;
-  std::vector<ExportRecord> objects_;  // Those that are not checked yet.
+  std::vector<ExportRecord> objects_;      // Those that are not checked yet.
+  std::vector<std::string> deleted_keys_;  // Likewise.
   VerificationResult result_;
 };
 
