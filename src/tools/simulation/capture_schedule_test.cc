@@ -48,6 +48,73 @@ TEST_F(CaptureScheduleTest, FileOfAFailedCaptureIsRemovedWithItsGeneration) {
   expect_latest_size(first_, 2000, "engine.log");
 }
 
+// Only the journal has the appended bytes, unless the power loss draws that the capture keeps them.
+TEST_F(CaptureScheduleTest, DeletedLogSurvivesPowerLossesAndStartsOnAFullDisk) {
+  SimulatedSpool& spool = get_agent().get_spool();
+  for (std::size_t index = 0; index < 10; ++index) {
+    get_agent().set_link_up(false);
+    const InodePtr log = spool.create_file("engine.log", Buffer(2000 + index, 'a'));
+    ++log->writer_count;
+    cluster_.run_for(2s);
+    spool.delete_file("engine.log");
+    cluster_.run_for(1s);
+    spool.sync_everything();
+    spool.write_file(*log, Buffer(5000 + index, 'a'));
+    cluster_.run_for(4s);
+    spool.set_free_bytes(0);
+    for (int count = 0; count < 2; ++count) {
+      get_agent().lose_power();
+      get_agent().start_process();
+      cluster_.run_for(2s);
+    }
+    get_agent().set_link_up(true);
+    ASSERT_TRUE(wait_for_uploads()) << get_agent().describe_state();
+    expect_latest_size(first_, 5000 + index, "engine.log");
+    spool.set_free_bytes(SimulatedSpool::kDefaultFreeBytes);
+  }
+}
+
+TEST_F(CaptureScheduleTest, LogIsCapturedOnceAFullDiskHasSpaceAgain) {
+  SimulatedSpool& spool = get_agent().get_spool();
+  get_agent().set_link_up(false);
+  spool.set_free_bytes(0);
+  const InodePtr log = spool.create_file("engine.log", Buffer(2000, 'a'));
+  ++log->writer_count;
+  cluster_.run_for(2s);
+  spool.set_free_bytes(SimulatedSpool::kDefaultFreeBytes);
+  cluster_.run_for(1s);
+  spool.delete_file("engine.log");
+  get_agent().kill_process();
+  get_agent().start_process();
+  get_agent().set_link_up(true);
+  ASSERT_TRUE(cluster_.run_for(1s) && wait_for_uploads()) << get_agent().describe_state();
+  expect_latest_size(first_, 2000, "engine.log");
+}
+
+// The first generation stays open, so the second one overtakes it after 30 s.
+TEST_F(CaptureScheduleTest, OvertakenLogStaysBehindIfTheStateIsLostAtTheNextCompletion) {
+  SimulatedSpool& spool = get_agent().get_spool();
+  const InodePtr log = spool.create_file("engine.log", Buffer(2000, 'a'));
+  ++log->writer_count;
+  cluster_.run_for(2s);
+  spool.move_file("engine.log", "engine.log.1");
+  spool.create_file("engine.log", Buffer(3000, 'b'));
+  const auto count_completions = [&] {
+    return std::ranges::count(cluster_.get_world().get_history().uploads, Outcome::kSucceeded,
+                              &history::Upload::outcome);
+  };
+  get_agent().get_state_disk().get_conditions().sync_latency = 2s;
+  ASSERT_TRUE(cluster_.run_until(90s, [&] { return count_completions() > 0; }));
+  get_agent().kill_process();
+  get_agent().get_state_disk().wipe();
+  get_agent().get_checker().allow_repeated_completions(cluster_.get_world().get_time());
+  spool.close_writer(log);
+  get_agent().start_process();
+  ASSERT_TRUE(wait_for_uploads(90s)) << get_agent().describe_state();
+  expect_latest_size(first_, 2000, "engine.log.1");
+  expect_latest_size(first_, 3000, "engine.log");
+}
+
 class UnwatchedSpoolTest : public ClusterFixture {
  protected:
   UnwatchedSpoolTest()

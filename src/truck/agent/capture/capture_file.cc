@@ -89,7 +89,8 @@ Expected<std::shared_ptr<CaptureFile>> CaptureFile::load_file(
   HAUL_TRY(capture->recover_bytes(appends, stat->size - std::min(stat->size, kDataOffset)));
   capture->slot_.boot_id = boot_id;
   // A failure leaves the bytes readable, and the next sync() reports it.
-  if (capture->slot_.header != latest->header || latest->synced_size < latest->header.captured_size)
+  if (capture->slot_.header != latest->header ||
+      latest->synced_size < latest->header.captured_size || capture->needs_journal())
     std::ignore = capture->sync();
   return capture;
 }
@@ -99,15 +100,12 @@ Expected<> CaptureFile::recover_bytes(const std::vector<CaptureAppend>& appends,
   CaptureHeader& header = slot_.header;
   std::uint64_t size =
       std::min(file_size, has_rebooted_ ? slot_.synced_size : header.captured_size);
+  unwritten_offset_ = size;
   for (const CaptureAppend& append : appends) {
     if (append.id != header.id || append.offset > size ||
         append.offset + append.bytes.size() <= size)
       continue;
-    // On a full disk, the capture goes on without bytes that may have been sent, so its id ends.
-    if (!write_bytes(size, Bytes(append.bytes).subspan(size - append.offset))) {
-      ++header.stat.change_time_ns;
-      break;
-    }
+    Encoder(unwritten_bytes_).write_raw(Bytes(append.bytes).subspan(size - append.offset));
     size = append.offset + append.bytes.size();
     if (size >= header.captured_size)
       header.stat.modification_time_ns = append.modification_time_ns;
@@ -120,10 +118,30 @@ Expected<> CaptureFile::recover_bytes(const std::vector<CaptureAppend>& appends,
     header.is_complete = header.has_ended = false;
   }
   slot_.synced_size = std::min(slot_.synced_size, size);
-  return size == file_size && !has_rebooted_ ? Expected<>() : resize(size);
+  unwritten_offset_ = std::min(unwritten_offset_, size);
+  unwritten_bytes_.resize(size - unwritten_offset_);
+  if (unwritten_offset_ == file_size && !has_rebooted_) return {};
+  return file_->resize(kDataOffset + unwritten_offset_);
+}
+
+Expected<> CaptureFile::write_recovered_bytes() {
+  const std::scoped_lock lock(unwritten_mutex_);
+  if (!unwritten_bytes_.empty())
+    HAUL_TRY(file_->write(kDataOffset + unwritten_offset_, unwritten_bytes_));
+  unwritten_bytes_ = Buffer();
+  return {};
 }
 
 Expected<> CaptureFile::read_bytes(std::uint64_t offset, MutableBytes output) {
+  if (const std::scoped_lock lock(unwritten_mutex_);
+      !unwritten_bytes_.empty() && offset + output.size() > unwritten_offset_ &&
+      offset + output.size() <= unwritten_offset_ + unwritten_bytes_.size()) {
+    const std::uint64_t start = std::max(offset, unwritten_offset_);
+    const MutableBytes tail = output.subspan(start - offset);
+    std::ranges::copy(Bytes(unwritten_bytes_).subspan(start - unwritten_offset_, tail.size()),
+                      tail.begin());
+    output = output.first(start - offset);
+  }
   const Expected<std::size_t> size = file_->read(kDataOffset + offset, output);
   HAUL_TRY(size);
   if (*size == output.size()) return {};
@@ -131,10 +149,18 @@ Expected<> CaptureFile::read_bytes(std::uint64_t offset, MutableBytes output) {
 }
 
 Expected<> CaptureFile::write_bytes(std::uint64_t offset, Bytes bytes) {
+  HAUL_TRY(write_recovered_bytes());
   return file_->write(kDataOffset + offset, bytes);
 }
 
-Expected<> CaptureFile::resize(std::uint64_t size) { return file_->resize(kDataOffset + size); }
+Expected<> CaptureFile::resize(std::uint64_t size) {
+  {
+    const std::scoped_lock lock(unwritten_mutex_);
+    if (size <= unwritten_offset_) unwritten_bytes_ = Buffer();
+  }
+  HAUL_TRY(write_recovered_bytes());
+  return file_->resize(kDataOffset + size);
+}
 
 Expected<> CaptureFile::write_header(const CaptureHeader& header) {
   const std::scoped_lock lock(slot_mutex_);
@@ -148,7 +174,8 @@ Expected<> CaptureFile::sync() {
   const std::scoped_lock sync_lock(sync_mutex_);
   if (std::exchange(has_sync_failed_, true))
     return make_error(ErrorCause::kIo, "an earlier sync of the capture has failed");
-  const std::uint64_t size = get_header().captured_size;
+  const std::uint64_t size =
+      write_recovered_bytes() ? get_header().captured_size : unwritten_offset_;
   HAUL_TRY(file_->sync());
   {
     const std::scoped_lock lock(slot_mutex_);
@@ -168,7 +195,7 @@ Expected<> CaptureFile::sync() {
 Expected<> CaptureFile::mark_superseded() {
   {
     const std::scoped_lock lock(slot_mutex_);
-    if (std::exchange(slot_.is_superseded, true)) return {};
+    slot_.is_superseded = true;
   }
   return sync();
 }
@@ -178,6 +205,11 @@ Expected<> CaptureFile::erase_content() {
   has_sync_failed_ = true;
   HAUL_TRY(file_->resize(0));
   return file_->sync();
+}
+
+bool CaptureFile::needs_journal() const {
+  const std::scoped_lock lock(unwritten_mutex_);
+  return !unwritten_bytes_.empty();
 }
 
 CaptureHeader CaptureFile::get_header() const {

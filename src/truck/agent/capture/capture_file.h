@@ -98,6 +98,9 @@ class CaptureFile {
   Expected<> erase_content();
 
   [[nodiscard]] CaptureHeader get_header() const;
+  // A full disk has refused the bytes that load_file() took from `appends`. Reads get them from
+  // memory, and each write or sync tries again.
+  [[nodiscard]] bool needs_journal() const;
   // These are constant, as of load_file().
   [[nodiscard]] bool was_superseded() const { return was_superseded_; }
   [[nodiscard]] bool has_rebooted() const { return has_rebooted_; }
@@ -114,6 +117,7 @@ class CaptureFile {
   };
 
   Expected<> write_slot();
+  Expected<> write_recovered_bytes();
   Expected<> recover_bytes(const std::vector<CaptureAppend>& appends, std::uint64_t file_size);
 
   std::shared_ptr<WritableFile> file_;
@@ -121,6 +125,9 @@ class CaptureFile {
   bool was_superseded_ = false;
   bool has_rebooted_ = false;
   bool has_sync_failed_ = false;
+  mutable std::mutex unwritten_mutex_;
+  std::uint64_t unwritten_offset_ = 0;  // Constant after load_file().
+  Buffer unwritten_bytes_;
   std::mutex sync_mutex_;
   mutable std::mutex slot_mutex_;
   Slot slot_;

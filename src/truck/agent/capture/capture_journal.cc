@@ -65,6 +65,7 @@ Expected<std::vector<std::shared_ptr<CaptureFile>>> CaptureJournal::load_capture
       if (!spool.remove_file(path)) erased_paths.push_back(path);
     } else if (make_capture_path((*file)->get_header().id) == path) {
       files.push_back(*file);
+      if ((*file)->needs_journal()) recovered_captures_.push_back(*file);
     }
   }
   // A killed process may not have synced their entries.
@@ -105,6 +106,12 @@ std::vector<bool> CaptureJournal::sync_captures(SpoolFileSystem& spool, CaptureF
 }
 
 Expected<> CaptureJournal::create_file(SpoolFileSystem& spool, CaptureFileSystem& captures) {
+  std::erase_if(recovered_captures_, [](const auto& entry) {
+    const std::shared_ptr<CaptureFile> capture = entry.lock();
+    return !capture || (capture->sync() && !capture->needs_journal());
+  });
+  if (!recovered_captures_.empty())
+    return make_error(ErrorCause::kNoSpace, "the journal has bytes that a capture lacks");
   const auto file = create_private_file(spool, captures, get_journal_path());
   HAUL_TRY(file);
   // Block by block, since the kernel caches a large write in large pages, and writes back a whole

@@ -24,7 +24,7 @@ class CaptureJournal {
  public:
   // Loads the captures, and removes the files that a crash has left without a header. Those
   // that stay go into `erased_paths`.
-  static Expected<std::vector<std::shared_ptr<CaptureFile>>> load_captures(
+  Expected<std::vector<std::shared_ptr<CaptureFile>>> load_captures(
       SpoolFileSystem& spool, CaptureFileSystem& captures, const std::string& boot_id,
       std::vector<std::string>& erased_paths);
 
@@ -42,6 +42,8 @@ class CaptureJournal {
   std::shared_ptr<WritableFile> file_;
   std::uint64_t end_offset_ = 0;
   std::set<std::weak_ptr<CaptureFile>, std::owner_less<>> unsynced_captures_;
+  // They have bytes only in the journal of an earlier run, which must stay until they are synced.
+  std::vector<std::weak_ptr<CaptureFile>> recovered_captures_;
 };
 
 }  // namespace haul::agent

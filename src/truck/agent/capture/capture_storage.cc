@@ -56,13 +56,13 @@ void CaptureTable::start_loading() {
       records.push_back(record);
   }
   jobs_.submit_job(
-      [settings = make_settings(), recover_logs = context_.config.recover_logs, records,
-       logs = std::exchange(inherited_logs_, {})]() mutable {
+      [journal = journal_, settings = make_settings(), recover_logs = context_.config.recover_logs,
+       records, logs = std::exchange(inherited_logs_, {})]() mutable {
         SpoolFileSystem& spool = *settings.spool;
         LoadResult result{.volume = spool.read_volume("").value_or(VolumeIdentity{}),
                           .device = spool.read_space().value_or(SpoolSpace{}).device};
-        result.captures = CaptureJournal::load_captures(spool, *settings.captures, settings.boot_id,
-                                                        result.erased_paths);
+        result.captures = journal->load_captures(spool, *settings.captures, settings.boot_id,
+                                                 result.erased_paths);
         std::vector<LogLocation> locations;
         for (const auto& capture :
              result.captures.value_or(decltype(result.captures)::value_type{})) {
@@ -183,6 +183,33 @@ void CaptureTable::remove_directory() {
                    });
 }
 
+// A capture that cannot be written must not stop the later ones, and its record has the mark too.
+bool CaptureTable::supersede_predecessors(Generation& generation) {
+  const CaptureHeader& header = generation.get_header();
+  std::vector<std::shared_ptr<CaptureFile>> captures;
+  for (const Generation& other : generations_) {
+    if (other.get_header().name == header.name && other.get_header().number < header.number &&
+        other.state.capture && !other.is_removed && !other.is_superseded)
+      captures.push_back(other.state.capture);
+  }
+  if (captures.empty() || header.has_unknown_order) return true;
+  if (std::exchange(generation.is_superseding, true)) return false;
+  jobs_.submit_job(
+      [captures] {
+        for (const auto& capture : captures) std::ignore = capture->mark_superseded();
+        return captures;
+      },
+      [this, id = header.id](const auto& marked_captures) {
+        for (Generation& other : generations_) {
+          other.is_superseded |= std::ranges::count(marked_captures, other.state.capture) > 0;
+          if (other.get_header().id != id) continue;
+          other.is_superseding = false;
+          other.notify_transfer();
+        }
+      });
+  return false;
+}
+
 void CaptureTable::remove_generation(Generation& generation, std::function<void(bool)> completion) {
   generation.is_removed = true;
   generation.change_handler = nullptr;
@@ -195,21 +222,10 @@ void CaptureTable::remove_generation(Generation& generation, std::function<void(
     generation.parent->is_gap_saved = true;
     generation.parent->gap_record = nullptr;
   }
-  // Without the state, only this mark keeps an earlier generation from becoming the latest version.
-  std::vector<std::shared_ptr<CaptureFile>> earlier_captures;
-  for (const Generation& other : generations_) {
-    if (other.get_header().name == generation.get_header().name && !other.is_removed &&
-        other.get_header().number < generation.get_header().number && other.state.capture &&
-        generation.get_header().stat.size > 0 && !generation.is_opening &&
-        !generation.get_header().has_unknown_order)
-      earlier_captures.push_back(other.state.capture);
-  }
-  generation.removal = [this, &generation, earlier_captures, completion = std::move(completion)] {
+  generation.removal = [this, &generation, completion = std::move(completion)] {
     const std::string path = make_capture_path(generation.get_header().id);
     jobs_.submit_job(
-        [spool = context_.config.file_system, earlier_captures, path,
-         capture = generation.state.capture] {
-          for (const auto& earlier : earlier_captures) std::ignore = earlier->mark_superseded();
+        [spool = context_.config.file_system, path, capture = generation.state.capture] {
           // A failed CaptureFile::create_file() may have left a file without a header.
           if (!capture)
             return std::pair(false, spool->read_stat(path) && !spool->remove_file(path));

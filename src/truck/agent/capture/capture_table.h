@@ -48,6 +48,9 @@ class CaptureTable final : public Task {
 
   // The generation's change handler runs after a poll that starts after this call.
   void request_poll(Generation& generation);
+  // Returns true if no earlier generation could become the latest version after this one, even
+  // without the state. Otherwise it marks their captures, and then runs the change handler.
+  bool supersede_predecessors(Generation& generation);
   // `completion` gets whether the capture is durably gone. It may outlive the observer.
   void remove_generation(Generation& generation, std::function<void(bool)> completion);
 

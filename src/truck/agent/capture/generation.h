@@ -22,6 +22,8 @@ struct Generation {
   bool is_opening = false;         // Its source has never been open.
   bool is_busy = false;            // A job uses `reader`.
   bool is_removed = false;
+  bool is_superseded = false;     // CaptureFile::mark_superseded() has returned.
+  bool is_superseding = false;    // A job calls it for earlier generations.
   std::function<void()> removal;  // Starts the job that removes the capture.
   bool was_written = false;
   // Positive from a request for a poll until the end of a poll that started after it.

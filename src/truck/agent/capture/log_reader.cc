@@ -193,6 +193,10 @@ Expected<> LogReader::update_content(const CaptureSettings& settings, const Read
 // Expendable files count as free space while half of min_free_space is left for their deletion.
 Expected<std::uint64_t> LogReader::adapt_to_space(const CaptureSettings& settings,
                                                   bool may_capture) {
+  const Expected<SpoolSpace> space = settings.spool->read_space();
+  const bool has_space = space && space->free_bytes > kChunkSize;
+  // The end of a shortage ends the backoff that it has caused.
+  if (!std::exchange(has_space_, has_space) && has_space) remaining_backoff_count_ = 0;
   if (!state_.capture && remaining_backoff_count_ == 0) {
     const auto capture =
         CaptureFile::create_file(settings.spool, *settings.captures, header_, settings.boot_id);
@@ -200,7 +204,6 @@ Expected<std::uint64_t> LogReader::adapt_to_space(const CaptureSettings& setting
     if (!capture && capture.error().cause != ErrorCause::kNotFound)
       remaining_backoff_count_ = kWriteBackoffPollCount;
   }
-  const Expected<SpoolSpace> space = settings.spool->read_space();
   if (!state_.capture || !space) return 0;
   const std::uint64_t margin =
       std::min(kMaxSpaceMargin, space->capacity_bytes / kSpaceMarginDivisor);

@@ -128,6 +128,7 @@ class LogReader {
   std::uint64_t unscanned_size_ = 0;      // Not compared since the last modification.
   std::uint64_t scan_budget_ = 0;         // In bytes, until the next poll.
   bool suspects_update_ = false;          // Until `unscanned_size_` is 0.
+  bool has_space_ = true;                 // On the disk, at the last read.
   unsigned remaining_backoff_count_ = 0;  // Of polls after a failed write.
 };
 

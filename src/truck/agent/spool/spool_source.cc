@@ -316,7 +316,8 @@ Expected<std::optional<upload::Seal>> SpoolSource::poll_seal() {
   // A committed attempt is visible to InstanceTable::check_order() even if its Seal is late.
   if (get_record().is_followed && committed_ordinal_ != ordinal_) return std::nullopt;
   if (!is_synced || !context_.instances.may_seal(record_number_) ||
-      (!is_seal_irrevocable_ && (read_offset_ < synced_.size || !is_proven()))) {
+      (!is_seal_irrevocable_ && (read_offset_ < synced_.size || !is_proven())) ||
+      (condition_.prepare_seal && !condition_.prepare_seal())) {
     return std::nullopt;
   }
   is_seal_irrevocable_ = true;

@@ -15,6 +15,8 @@ struct FileCondition {
   bool has_unknown_writers = false;
   // Of a capture: these bytes survive a power loss, and change only with its change time.
   std::uint64_t durable_size = 0;
+  // Unless null, the Seal waits until it returns true. set_condition() follows each false.
+  std::function<bool()> prepare_seal;
 };
 
 struct SourceFailure {

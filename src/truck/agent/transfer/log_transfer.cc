@@ -143,6 +143,8 @@ FileCondition LogTransfer::make_condition() const {
   condition.has_unknown_writers = true;
   condition.is_stable = condition.is_finished;
   condition.durable_size = generation_->durable_size;
+  if (get_record().name == generation_->get_header().name)
+    condition.prepare_seal = [this] { return captures_.supersede_predecessors(*generation_); };
   return condition;
 }
 

@@ -1,0 +1,29 @@
+# Check simulated logs against the exact guarantee
+
+## Problem
+
+The first check of followed logs passed seeds that broke `docs/guarantees.md`:
+
+| It accepted | `LogChecker` requires |
+|---|---|
+| The loss of a byte unless the log kept its name for 1.5 s and the agent ran for 4.5 s | 250 ms (750 ms without watches), and 3 s before a power loss. Both add 11 times the seed's longest job delay |
+| The loss of anything written while the agent was stopped | Those bytes, once a new process could read them |
+| Any loss from a log that appeared before the end of any full disk | Only the bytes that a shortage keeps out of a capture, or takes from it |
+| Any loss from a log that was ever updated in place | Each byte, with its value or a later one |
+| Any sealed bytes for such a log, once any gap record existed | A value that the log had at each offset, and that log's own gap record |
+| A loss without a gap record | The record, if any version has bytes of that log |
+| Any version of a log as its latest | One that agrees with the deleted file |
+
+It reads the bytes that the servers received, and runs once the spool has drained. A first form required gap records for 11 of 1,500 seeds in which only an empty version,
+of the next generation, shared the log's time. Those logs were never read, which the guarantee exempts.
+
+## What it found
+
+| Seed, at db1761de | Fault | Fix |
+|---|---|---|
+| 63000137 | The scan for updates spent its budget on bytes appended since, and never wrapped around to the update | The pass grows with the capture |
+| 63002300 | After a full disk had refused a capture, the log had none for 30 s, although space was back | The end of a shortage ends the backoff |
+| 63002353 | A start on a full disk could not replay the journal into a capture, and dropped those synced bytes for good | They stay in memory (512 KiB at most), and the journal is kept until the capture has them |
+| 63001893 | A later generation completed, and the state was lost before the earlier captures were marked as superseded, at its removal. An earlier one then became the latest version | The marks precede the Seal |
+
+`capture_schedule_test.cc` has a case for each of the last three.
