@@ -15,7 +15,8 @@ The first check of followed logs passed seeds that broke `docs/guarantees.md`:
 | Any version of a log as its latest | One that agrees with the deleted file |
 
 It reads the bytes that the servers received, and runs once the spool has drained. A first form required gap records for 11 of 1,500 seeds in which only an empty version,
-of the next generation, shared the log's time. Those logs were never read, which the guarantee exempts.
+of the next generation, shared the log's time. Those logs were never read, which the guarantee exempts. So are bytes that a writer adds, during a stop, to a log that
+had been idle for its settle time (seed 63004690): that generation had ended, and a record for each finished log that vanishes would mostly be false.
 
 ## What it found
 

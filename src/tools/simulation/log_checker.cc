@@ -27,14 +27,6 @@ bool LogRange::is_consistent(Bytes content) const {
   return end == bytes.end() || content_end == content.end();
 }
 
-LogChecker::LogChecker(World& world, const SimulatedSpool& spool, std::string truck,
-                       Duration capture_delay, Duration durability_delay)
-    : world_(world),
-      spool_(spool),
-      truck_(std::move(truck)),
-      capture_delay_(capture_delay),
-      durability_delay_(durability_delay) {}
-
 bool LogChecker::is_log(const FileInstance& instance) { return instance.names.contains(kLogPath); }
 
 void LogChecker::handle_write(const SpoolInode& inode) {
@@ -53,7 +45,7 @@ void LogChecker::handle_change() {
   const InodePtr old_inode = std::exchange(named_inode_, inode);
   if (inode == old_inode) return;
   if (const auto old = followed_inodes_.find(old_inode);
-      old != followed_inodes_.end() && world_.get_time() < old->second + capture_delay_)
+      old != followed_inodes_.end() && world_.get_time() < old->second + timing_.capture_delay)
     followed_inodes_.erase(old);
   if (inode && followed_inodes_.try_emplace(inode, world_.get_time()).second)
     schedule_promise(inode);
@@ -74,7 +66,7 @@ void LogChecker::update_capturing() {
     for (auto& [number, log] : logs_) {
       for (Promise& promise : log.promises)
         promise.is_durable |=
-            std::max(promise.start_time, capture_start_time_) + durability_delay_ <= now;
+            std::max(promise.start_time, capture_start_time_) + timing_.durability_delay <= now;
     }
   }
   capture_start_time_ = kNever;
@@ -95,7 +87,7 @@ void LogChecker::schedule_promise(const InodePtr& inode) {
   Log& log = logs_.at(inode->instance->number);
   const Promise promise{log.states.size() - 1, inode->content.size(), world_.get_time()};
   world_.get_scheduler().call_after(
-      capture_delay_, [this, inode, instance = inode->instance, &log, promise] {
+      timing_.capture_delay, [this, inode, instance = inode->instance, &log, promise] {
         const auto followed = followed_inodes_.find(inode);
         if (followed == followed_inodes_.end() || followed->second > promise.start_time ||
             inode->instance != instance)
@@ -160,7 +152,7 @@ bool LogChecker::has_saved_bytes(const FileInstance& instance, Bytes content) co
 bool LogChecker::is_byte_saved(const Log& log, std::size_t state_index, std::size_t offset) const {
   TimePoint truncation_time = kNever;
   for (const State& state : std::span(log.states).subspan(state_index)) {
-    if (truncation_time <= state.time - capture_delay_) break;
+    if (truncation_time <= state.time - timing_.capture_delay) break;
     if (offset >= state.content.size()) {
       truncation_time = std::min(truncation_time, state.time);
       continue;
@@ -187,6 +179,19 @@ std::optional<std::size_t> LogChecker::find_lost_byte(const FileInstance& instan
   return std::nullopt;
 }
 
+// Whether the versions end with a state that was idle. Later bytes then belong to a generation that
+// the agent never read.
+bool LogChecker::was_finished(const FileInstance& instance) const {
+  const std::vector<State>& states = logs_.at(instance.number).states;
+  for (std::size_t index = states.size() - 1; index > 0; --index) {
+    if (has_saved_bytes(instance, states[index].content)) return false;
+    if (states[index].time - states[index - 1].time >= timing_.settle_time &&
+        has_saved_bytes(instance, states[index - 1].content))
+      return true;
+  }
+  return false;
+}
+
 void LogChecker::check_losses() {
   for (auto& [number, log] : logs_) {
     const FileInstance& instance = spool_.get_instances()[number - 1];
@@ -196,9 +201,9 @@ void LogChecker::check_losses() {
       return world_.report_violation(fmt::format(
           "{} has lost offset={} of instance {}, which it could read from {:.6f} s for {:.3f} s",
           truck_, *offset, number, to_seconds(promise.start_time.time_since_epoch()),
-          to_seconds(capture_delay_)));
+          to_seconds(timing_.capture_delay)));
     }
-    if (log.versions.empty() || has_gap_record(instance)) continue;
+    if (log.versions.empty() || has_gap_record(instance) || was_finished(instance)) continue;
     if (const auto offset =
             find_lost_byte(instance, log.states.size() - 1, log.states.back().content.size())) {
       return world_.report_violation(fmt::format(

@@ -14,12 +14,17 @@ struct LogRange {
   [[nodiscard]] bool is_consistent(Bytes content) const;
 };
 
+struct LogTiming {
+  Duration capture_delay;     // The agent must save a byte that it could read for this long.
+  Duration durability_delay;  // After this long, the byte must survive a power loss.
+  Duration settle_time;       // A log that is idle for this long may start another generation.
+};
+
 class LogChecker {
  public:
-  // The agent must save a byte that it could read for `capture_delay`, and keep it through a power
-  // loss after `durability_delay`. `world` and `spool` must outlive the checker.
-  LogChecker(World& world, const SimulatedSpool& spool, std::string truck, Duration capture_delay,
-             Duration durability_delay);
+  // `world` and `spool` must outlive the checker.
+  LogChecker(World& world, const SimulatedSpool& spool, std::string truck, const LogTiming& timing)
+      : world_(world), spool_(spool), truck_(std::move(truck)), timing_(timing) {}
 
   static bool is_log(const FileInstance& instance);
 
@@ -64,6 +69,7 @@ class LogChecker {
   };
 
   void update_capturing();
+  [[nodiscard]] bool was_finished(const FileInstance& instance) const;
   void schedule_promise(const InodePtr& inode);
   [[nodiscard]] bool has_gap_record(const FileInstance& instance) const;
   [[nodiscard]] bool is_byte_saved(const Log& log, std::size_t state_index,
@@ -75,15 +81,14 @@ class LogChecker {
   World& world_;
   const SimulatedSpool& spool_;
   std::string truck_;
-  Duration capture_delay_;
-  Duration durability_delay_;
+  LogTiming timing_;
   std::map<std::uint64_t, Log> logs_;  // By the number of the instance.
   std::set<std::int64_t> gap_times_ns_;
   bool is_running_ = false;
   TimePoint capture_start_time_ = kNever;  // Since when the agent has been running with space.
   InodePtr named_inode_;                   // The file at the path of the log.
   // The files that the agent must follow, and since when. One that loses its name within
-  // `capture_delay_` is erased.
+  // the capture delay is erased.
   std::map<InodePtr, TimePoint> followed_inodes_;
 };
 

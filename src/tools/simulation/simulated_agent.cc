@@ -11,13 +11,12 @@ constexpr tls::UnixTime kCertificateMarginSeconds = 86'400;
 
 // docs/guarantees.md assumes prompt jobs. A new log waits for a notification, and for the start and
 // the completion of this many jobs in a row.
-Duration compute_job_allowance(const AgentShape& shape) {
+LogTiming make_log_timing(const AgentShape& shape) {
   constexpr int kJobCount = 5;
-  return (1 + 2 * kJobCount) * shape.max_job_delay;
-}
-
-Duration compute_capture_delay(const AgentShape& shape) {
-  return (shape.lost_notification_probability == 0 ? 250ms : 750ms) + compute_job_allowance(shape);
+  const Duration job_time = (1 + 2 * kJobCount) * shape.max_job_delay;
+  return {.capture_delay = (shape.lost_notification_probability == 0 ? 250ms : 750ms) + job_time,
+          .durability_delay = 3s + job_time,
+          .settle_time = shape.log_settle_time};
 }
 
 }  // namespace
@@ -28,8 +27,7 @@ SimulatedAgent::SimulatedAgent(World& world, TruckConfig config, const AgentShap
       random_(world.draw_seed()),
       spool_(std::make_shared<SimulatedSpool>(
           world, shape.is_fat, /*is_watched=*/shape.lost_notification_probability == 0)),
-      log_checker_(world, *spool_, config.name, compute_capture_delay(shape),
-                   3s + compute_job_allowance(shape)),
+      log_checker_(world, *spool_, config.name, make_log_timing(shape)),
       checker_(world, *spool_, log_checker_, config.name),
       state_disk_(world.draw_seed()),
       host_(world, std::move(config)) {
