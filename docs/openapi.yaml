@@ -148,6 +148,74 @@ paths:
             application/json:
               schema: {$ref: "#/components/schemas/Status"}
         default: {$ref: "#/components/responses/Error"}
+  /v1/holds:
+    get:
+      operationId: listHolds
+      summary: The holds, by truck and case
+      parameters:
+        - {name: case, in: query, schema: {type: string}}
+      responses:
+        "200": {$ref: "#/components/responses/Holds"}
+        default: {$ref: "#/components/responses/Error"}
+    post:
+      operationId: addHold
+      summary: Protect the matching versions of a truck, also later ones. Repeat it after a failure
+      parameters:
+        - {name: case, in: query, required: true, schema: {type: string, maxLength: 128}}
+        - $ref: "#/components/parameters/truck"
+        - {name: prefix, in: query, schema: {type: string}}
+        - $ref: "#/components/parameters/since"
+        - $ref: "#/components/parameters/until"
+      responses:
+        "200":
+          description: What the hold matches now.
+          content:
+            application/json:
+              schema:
+                type: object
+                required: [version_count, byte_count, earlier_removal_count, deleted_uploads]
+                properties:
+                  version_count: {type: integer}
+                  byte_count: {type: integer}
+                  earlier_removal_count: {type: integer}
+                  deleted_uploads:
+                    type: array
+                    description: Their deletion was in progress, and was decided before the hold.
+                    items:
+                      type: object
+                      properties:
+                        truck: {type: string}
+                        name: {type: string}
+                        name_hex: {type: string}
+                        upload_id: {type: string}
+        default: {$ref: "#/components/responses/Error"}
+    delete:
+      operationId: releaseHolds
+      summary: End all holds of a case, and return them
+      parameters:
+        - {name: case, in: query, required: true, schema: {type: string}}
+      responses:
+        "200": {$ref: "#/components/responses/Holds"}
+        default: {$ref: "#/components/responses/Error"}
+  /v1/retention:
+    get:
+      operationId: getRetention
+      summary: The retention rules
+      responses:
+        "200": {$ref: "#/components/responses/Retention"}
+        default: {$ref: "#/components/responses/Error"}
+    put:
+      operationId: setRetention
+      summary: Replace the retention rules; an empty body ends them
+      parameters:
+        - {name: allow_short, in: query, schema: {type: boolean, default: false}, description: Accept a max_age under a day.}
+      requestBody:
+        content:
+          application/toml:
+            schema: {type: string, maxLength: 65536}
+      responses:
+        "200": {$ref: "#/components/responses/Retention"}
+        default: {$ref: "#/components/responses/Error"}
   /v1/archive:
     get:
       operationId: getArchive
@@ -356,6 +424,47 @@ components:
     until: {name: until, in: query, schema: {type: string}, description: Selects the files with an earlier recording_start_time.}
     cursor: {name: cursor, in: query, schema: {type: string}, description: The last next_cursor.}
   responses:
+    Holds:
+      description: Holds. `haul hold list --json` prints one per line.
+      content:
+        application/json:
+          schema:
+            type: object
+            required: [holds]
+            properties:
+              holds:
+                type: array
+                items:
+                  type: object
+                  required: [case, truck, prefix, since, until, operator, creation_time]
+                  properties:
+                    case: {type: string}
+                    truck: {type: string}
+                    prefix: {type: string}
+                    since: {type: [string, "null"], format: date-time}
+                    until: {type: [string, "null"], format: date-time}
+                    operator: {type: string}
+                    creation_time: {type: [string, "null"], format: date-time}
+    Retention:
+      description: The retention rules, in their order.
+      content:
+        application/json:
+          schema:
+            type: object
+            required: [revision, operator, change_time, rules]
+            properties:
+              revision: {type: integer, description: Rises with each change.}
+              operator: {type: [string, "null"]}
+              change_time: {type: [string, "null"], format: date-time}
+              rules:
+                type: array
+                items:
+                  type: object
+                  required: [pattern, max_age, max_age_ms]
+                  properties:
+                    pattern: {type: string}
+                    max_age: {type: string}
+                    max_age_ms: {type: integer}
     Archive:
       description: The archive's location and its latest round of verification.
       content:
@@ -435,6 +544,7 @@ components:
         labels: {type: object, additionalProperties: {type: string}}
         replicated: {type: boolean, description: "False in a list if one disk has bytes that may be committed, and no other can take them now. Then committed_offset, complete, completion_sequence, completion_time and an estimated size are null."}
         recording_start_time: {type: [string, "null"], format: date-time, description: "If unknown, 15 minutes before the end."}
+        recording_start_known: {type: boolean, description: Only if true.}
         modification_time: {type: [string, "null"], format: date-time, description: "On the truck; for a file that has grown since its upload opened, at least append_time."}
         completion_time: {type: [string, "null"], format: date-time}
         append_time: {type: string, format: date-time, description: When a server stored the last byte of an incomplete version.}

@@ -28,6 +28,8 @@ expires segments, and holds stop any deletion. Nothing of that had been model-ch
 
 ## The other necessary rules
 
+Holds are [built](deletion.md), with Paxos through the manifests in place of the conditional PUT. `decision.m` has replaced `hold_restore.m`.
+
 **Holds.**
 - A hold and an intent each go to two current replicas of the truck, whose replies show the other side. Incarnations are paired as for epochs.
 - `hold add` that sees an intent proposes CANCEL or awaits the decision, and reports the version only on DELETE. An intent alone proves no deletion (`AWAIT_DECISION`).

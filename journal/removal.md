@@ -38,6 +38,7 @@ A first attempt, and one that only reconnects, pay nothing.
 
 The object that readers need is deleted last, and of its S3 versions the newest, so a refusal at any point leaves the version readable.
 
-`intent.m` holds in 801 states and catches seven broken variants. Two cases remain, since an S3 request cannot be recalled. A DELETE of a server that then crashes can take
-effect after another server has cancelled the intent (`LATE_DELETE`); the object is then reported as lost. And a PUT that arrives after the tombstone under a default retention stays until that ends.
+`intent.m` held in 801 states and caught seven broken variants. Two cases remained, since an S3 request cannot be recalled: a DELETE of a crashed server
+that took effect after another had cancelled the intent, and a PUT that arrived after the tombstone under a default retention. [The agreed deletion](deletion.md)
+has replaced this intent, now for every removal, and handles both.
 Amazon S3 was not tested: its responses are taken from its API reference, and MinIO's from `tests/test_object_lock.py`.

@@ -1,7 +1,7 @@
--- Not implemented. `hold add` against the deletion of one version, on the truck's three replicas, without an archive.
+-- `hold add` against the deletion of one version, on the truck's three replicas, without an archive.
 -- Each side writes its record to two replicas, whose replies show the other side's. Executor 1 is the deletion, and
 -- executor 2 takes over at any time; they agree on DELETE or CANCEL by ballots, as in Paxos. A crash is a step that is
--- never taken. One disk may be replaced. hold_restore.m has the archive and the loss of several disks.
+-- never taken. One disk may be replaced. decision.m has the archive and the loss of several disks.
 const
   USE_INTENT: true;             -- false: read the holds, then write a tombstone, which a replica with the hold refuses
   COMMIT_DECISION: true;        -- false, as in intent.m: an executor acts on its own read, and cancels if the bytes exist

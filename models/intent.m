@@ -1,16 +1,17 @@
 -- The removal of an exported and evicted version from an archive that may lock its object.
 -- Two executors carry out one intent: the entry server, and a replica that takes over. Each may crash at any step,
 -- and its DELETE may take effect later. Attempt 2 sends the file again, and may rely on the object.
--- Commits and reads are linearizable (see commit.m). The lock is set and released at any time.
+-- The intent stands for the chosen DELETE of decision.m. Commits and reads are linearizable (see commit.m). The lock is set and released at any time.
 const
   USE_INTENT: true;            -- false, as in release 0.2: the tombstone precedes the deletion
   QUERY_SEES_INTENT: true;
-  READ_AFTER_INTENT: true;     -- the executor deletes nothing if it then reads a later attempt
+  READ_AFTER_INTENT: true;     -- the decision is CANCEL if the executor then reads a later attempt
   CHECK_BEFORE_CANCEL: true;   -- an intent is cancelled only if the object still exists
   CANCELLED_INTENT_COUNTS: true;  -- no later attempt relies on an object that an intent has ever covered
   REPLICAS_TAKE_OVER: true;
   CANCEL_ON_REFUSAL: true;
   LATE_DELETE: false;          -- a DELETE takes effect after a cancellation, and its executor crashes
+  RESUME_ON_LOSS: true;        -- a check that then misses the object resumes the removal
 
 type
   Executor: 0..1;
@@ -40,14 +41,14 @@ end;
 
 -- The removal had read the version before attempt 2 began.
 rule "commit the intent late" intent = NONE & attempt_2 != UNUSED & USE_INTENT ==> begin
-  intent := PENDING; executors[0] := READING;
+  if READ_AFTER_INTENT then intent := CANCELLED; else intent := PENDING; executors[0] := READING; end;
 end;
 
-rule "a replica takes over" REPLICAS_TAKE_OVER & is_pending() & executors[1] = IDLE ==> begin executors[1] := READING; end;
+rule "a replica takes over" REPLICAS_TAKE_OVER & is_pending() & (executors[1] = IDLE | executors[1] = ENDED) ==> begin executors[1] := READING; end;
 
 ruleset e: Executor do alias step: executors[e] do
   rule "read the version" step = READING ==> begin
-    step := USE_INTENT & !is_pending() ? ENDED : (READ_AFTER_INTENT & attempt_2 != UNUSED ? CHECKING : DELETING);
+    step := USE_INTENT & !is_pending() ? ENDED : DELETING;
   end;
 
   rule "delete by version id" step = DELETING ==> begin
@@ -70,6 +71,8 @@ rule "apply the DELETE of a crashed executor" has_late_delete ==> begin
   if !is_locked & (LATE_DELETE | !is_cancelled() | attempt_2 = RELIES) then has_object := false; end;
 end;
 
+rule "a check finds no object" RESUME_ON_LOSS & intent = CANCELLED & !has_object & !has_tombstone ==> begin intent := PENDING; end;
+
 rule "commit attempt 2" attempt_2 = UNUSED ==> begin attempt_2 := COMMITTED; end;
 
 rule "attempt 2: read the version" attempt_2 = COMMITTED ==> begin
@@ -82,8 +85,11 @@ invariant "saved_bytes_survive" attempt_2 = RELIES -> has_object;
 
 invariant "locked_version_stays" has_tombstone -> !has_object;
 
--- A query answers "absent" after the tombstone, and "unavailable" during the intent. Otherwise it reads the object.
+-- A query answers "absent" after the tombstone, and "unavailable" during the intent. Otherwise it reads the object,
+-- and that read is a check.
 invariant "listed_version_is_readable"
-  has_object | has_tombstone | QUERY_SEES_INTENT & is_pending() | intent = CANCELLED & is_deletion_running();
+  has_object | has_tombstone | QUERY_SEES_INTENT & is_pending() | intent = CANCELLED & (is_deletion_running() | LATE_DELETE);
 
 liveness "intent_ends" !is_pending();
+
+liveness "deleted_version_ends" has_object | has_tombstone;

@@ -36,8 +36,6 @@ def test_verify_names_a_truncated_manifest_until_it_is_copied_again(testbed):
     check_downloads(tier.servers[0], files)
 
 
-@pytest.mark.xfail(strict=True, raises=AssertionError,
-                   reason="journal/bugs/locked_removal_fails_verification.md")
 def test_upgrade_verifies_after_removal_of_locked_version(testbed, s3):
     new_binary, testbed.binary = testbed.binary, get_previous_binary()
     locked = LockedTier(testbed, s3)

@@ -8,7 +8,7 @@ import pytest
 from harness import wait_until
 from harness.admin_api import call_api
 from harness.erasure import list_names, run_erase
-from harness.export_checks import check_downloads, export_files
+from harness.export_checks import check_downloads, export_files, wait_for_eviction, write_files
 from harness.export_targets import PREFIX
 from harness.ingest_tier import IngestTier, list_uploads
 from harness.s3_proxy import S3Proxy
@@ -124,6 +124,52 @@ def test_exports_under_a_default_retention_and_keeps_every_version(testbed, s3):
         result = locked.remove_upload(upload)
         assert result.returncode == 1 and upload["export_key"] in result.stderr
     locked.check_remaining(*uploads)
+
+
+@pytest.mark.parametrize("may_read_locks", [True, False])
+def test_a_default_retention_keeps_a_version_whose_export_is_in_flight(testbed, s3, may_read_locks):
+    locked = LockedTier(testbed, s3, default_retention={"Mode": "COMPLIANCE", "Days": 1})
+    is_writing, may_write = threading.Event(), threading.Event()
+
+    def delay_export(method, path):
+        if method == "PUT" and "clip" in path:
+            is_writing.set()
+            may_write.wait(60)
+        return not may_read_locks and reads_lock(method, path)
+
+    locked.proxy.is_denied = delay_export
+    locked.files = write_files(testbed, {"clip": 10})
+    locked.tier.send_files(list(locked.files))
+    assert is_writing.wait(60)
+    result = locked.remove_upload(list_uploads(locked.server)[0])
+    may_write.set()
+    assert result.returncode == 1 and "lock" in result.stderr
+    wait_for_eviction(locked.tier)
+    [upload] = list_uploads(locked.server)
+    locked.check_remaining(upload)
+
+
+def test_a_deletion_that_outlasts_a_crash_and_a_hold_completes_the_removal(testbed, s3):
+    locked = LockedTier(testbed, s3)
+    [upload] = locked.export_files({"clip": 10})
+    first_deletion, may_delete = threading.Lock(), threading.Event()
+
+    def delay_first_deletion(method, path):
+        if deletes_object(method, path) and first_deletion.acquire(blocking=False):
+            locked.set_hold(upload, "ON")
+            locked.server.process.kill()
+            may_delete.wait(120)
+        return False
+
+    locked.proxy.is_denied = delay_first_deletion
+    assert locked.remove_upload(upload).returncode == 75
+    locked.server.start()
+    wait_until(lambda: locked.get_exit_code(upload) == 0, "the cancellation")
+    locked.set_hold(upload, "OFF")
+    may_delete.set()
+    wait_until(lambda: list_uploads(locked.server) == [], "the tombstone")
+    assert locked.tier.sum_metric("archive_lost_uploads") == 0
+    locked.check_remaining()
 
 
 def test_a_locked_noncurrent_version_keeps_the_current_one(testbed, s3):

@@ -17,7 +17,7 @@ from harness import REPOSITORY_ROOT
 FIRST_SEED = int(os.environ.get("HAUL_FIRST_SEED", "1"))
 # Several batches, so that pytest can run them in parallel.
 BATCH_COUNT = 4
-SEED_COUNTS = {"transport": 3000, "cluster": 60, "agent": 60}
+SEED_COUNTS = {"transport": 3000, "cluster": 60, "agent": 60, "retention": 20}
 # These pause for longer than P2 allows; see "Known issues" in README.md.
 KNOWN_P2_FAILURE_SEEDS = [835]
 WORKLOAD_DIRECTORY = Path(os.environ.get("HAUL_WORKLOAD_DIR", REPOSITORY_ROOT / "workloads"))

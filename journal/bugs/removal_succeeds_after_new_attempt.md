@@ -12,6 +12,6 @@ deletes the object.
 
 **Cost.** None.
 
-**What remains.** The servers do not finish such a removal by themselves.
+**What remains.** The servers do not finish such a removal by themselves. Since 0.3 that holds only for [a tombstone without an intent](audit_reports_object_of_failed_removal.md).
 
 **Test.** `PurgeTest.NamesTheObjectThatALaterAttemptRetains`.

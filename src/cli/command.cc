@@ -120,6 +120,11 @@ Option& Option::require() {
   return *this;
 }
 
+Option& Option::separate_by_spaces() {
+  option_->delimiter('\0')->allow_extra_args(true);
+  return *this;
+}
+
 Option& Option::set_choices(const std::vector<std::string>& choices) {
   option_->check(CLI::IsMember(choices));
   return *this;

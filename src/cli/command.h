@@ -35,6 +35,8 @@ class Option {
  public:
   explicit Option(CLI::Option* option) : option_(option) {}
   Option& require();
+  // For a vector of names, which may contain commas.
+  Option& separate_by_spaces();
   Option& set_choices(const std::vector<std::string>& choices);
   Option& set_range(double minimum, double maximum);
   Option& set_value_name(const std::string& value_name);

@@ -132,6 +132,15 @@ const CommandRegistration kRegistration([](Command& root) {
     return stress_cluster(options->range, "haul stress cluster", simulation::run_random_cluster);
   });
 
+  Command retention = stress.add_subcommand(
+      "retention", "The same over years, with retention rules, holds, restores and wrong clocks",
+      "haul stress retention --count 1000 --jobs 8");
+  add_seed_options(retention, options->range);
+  retention.set_action([options] {
+    return stress_cluster(options->range, "haul stress retention",
+                          simulation::run_random_retention);
+  });
+
   Command agent = stress.add_subcommand(
       "agent", "The same around one agent: power loss, lost or old state, and rotated logs",
       "haul stress agent --count 1000 --jobs 8");

@@ -31,6 +31,9 @@ Expected<> read_entry(const Json& upload, catalog::CatalogEntry& entry) {
     return parse_time(upload.at(name).get<std::string>()).value_or(absl::UnixEpoch());
   };
   entry.modification_time_ns = absl::ToUnixNanos(read_time("modification_time"));
+  if (upload.contains("recording_start_known")) {
+    entry.recording_start_ns = absl::ToUnixNanos(read_time("recording_start_time"));
+  }
   entry.completion_unix_seconds = absl::ToUnixSeconds(read_time("completion_time"));
   entry.append_unix_seconds = absl::ToUnixSeconds(read_time("append_time"));
   entry.proven_age = std::chrono::milliseconds(upload.value("proven_age_ms", std::int64_t{0}));

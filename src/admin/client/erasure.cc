@@ -9,6 +9,7 @@
 #include <set>
 #include <thread>
 
+#include "admin/client/policy.h"
 #include "base/text.h"
 
 namespace haul::admin {
@@ -60,6 +61,12 @@ class Erasure {
       : client_(client), request_(request), write_(write) {}
 
   Expected<> erase_pages() {
+    // Otherwise the servers name the case in each refusal.
+    if (request_.is_dry_run) {
+      Expected<std::vector<catalog::Hold>> holds = fetch_holds(client_, request_.truck);
+      HAUL_TRY(holds);
+      holds_ = std::move(*holds);
+    }
     catalog::ListQuery query{
         .truck = request_.truck, .name_prefix = request_.name_prefix, .includes_hidden = true};
     do {
@@ -207,7 +214,12 @@ class Erasure {
     std::string_view event = request_.is_dry_run ? "selected" : "erased";
     const bool is_lock_unknown = locks.status == LockStatus::kUnknown;
     if (is_lock_unknown) ++unknown_lock_count_;
-    if (locks.status == LockStatus::kLocked) {
+    const std::vector<std::string> case_ids =
+        entry.is_removed ? std::vector<std::string>() : list_holding_cases(holds_, entry);
+    if (!case_ids.empty()) {
+      event = "held";
+      ++held_count_;
+    } else if (locks.status == LockStatus::kLocked) {
       event = "locked";
       ++locked_count_;
     } else if (result) {
@@ -229,6 +241,7 @@ class Erasure {
                 {"committed_offset", entry.committed_offset},
                 {"kept_export_keys", kept_keys}};
       if (!result) line["error"] = result.error().message;
+      if (!case_ids.empty()) line["cases"] = case_ids;
       if (!locks.locked_keys.empty()) line["locked_export_keys"] = locks.locked_keys;
       if (is_lock_unknown) line["lock_unknown"] = true;
       return dump_json(line) + '\n';
@@ -239,6 +252,9 @@ class Erasure {
                          : format_byte_count(static_cast<double>(entry.committed_offset)),
         escape_unprintable(key.name));
     if (!result) text += fmt::format("  {}\n", escape_unprintable(result.error().message));
+    for (const std::string& case_id : case_ids) {
+      text += fmt::format("  held for case {}\n", escape_unprintable(case_id));
+    }
     for (const std::string& locked_key : locks.locked_keys) {
       text += fmt::format("  the archive has locked {}\n", escape_unprintable(locked_key));
     }
@@ -256,6 +272,7 @@ class Erasure {
                             {"byte_count", byte_count_},
                             {"failure_count", failure_count_},
                             {"kept_object_count", kept_object_count_},
+                            {"held_count", held_count_},
                             {"locked_count", locked_count_},
                             {"unknown_lock_count", unknown_lock_count_},
                             {"undated_count", undated_count_},
@@ -269,6 +286,7 @@ class Erasure {
     for (const auto& [count, description] :
          {std::pair(failure_count_, "failed"),
           {kept_object_count_, "exported objects are kept by an earlier removal"},
+          {held_count_, "versions would stay, since they are held"},
           {locked_count_, "versions would stay, since their objects are locked"},
           {unknown_lock_count_,
            "versions may be locked: the archive denies reading locks, or does not answer"},
@@ -286,7 +304,8 @@ class Erasure {
   Client& client_;
   const ErasureRequest& request_;
   const OutputWriter& write_;
-  absl::Time server_time_;  // Of the latest page.
+  absl::Time server_time_;            // Of the latest page.
+  std::vector<catalog::Hold> holds_;  // Only in a dry run.
   std::deque<Client> clients_;
   FailureRun local_failures_;
   FailureRun other_failures_;
@@ -296,6 +315,7 @@ class Erasure {
   std::uint64_t byte_count_ = 0;
   std::uint64_t failure_count_ = 0;
   std::uint64_t kept_object_count_ = 0;
+  std::uint64_t held_count_ = 0;
   std::uint64_t locked_count_ = 0;
   std::uint64_t unknown_lock_count_ = 0;
   std::uint64_t undated_count_ = 0;

@@ -18,6 +18,11 @@ std::int64_t CatalogEntry::estimate_recording_start_ns() const {
   return upload::estimate_recording_start(recording_start_ns, get_recording_end_ns());
 }
 
+bool CatalogEntry::has_known_start() const {
+  return !is_start_estimated && recording_start_ns != 0 &&
+         (modification_time_ns == 0 || recording_start_ns <= modification_time_ns);
+}
+
 bool VersionFilter::matches(const CatalogEntry& entry) const {
   return (!sha256 || entry.sha256 == sha256) && (!upload_id || entry.key.upload_id == upload_id);
 }
@@ -35,7 +40,8 @@ CatalogEntry make_catalog_entry(const upload::VersionKey& key, const storage::Up
       .ordinal = state.latest_attempt.ordinal,
       .recording_start_ns = state.recording_start_ns,
       .labels = state.get_labels()};
-  entry.is_being_removed = state.has_pending_intent();
+  entry.is_start_estimated = state.is_start_estimated;
+  entry.is_being_removed = state.is_being_removed();
   if (state.is_complete()) {
     entry.committed_offset = entry.size;
     entry.modification_time_ns = state.get_saved_modification_time_ns();

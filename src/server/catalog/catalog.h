@@ -38,6 +38,7 @@ struct CatalogEntry {
   std::chrono::milliseconds proven_age{};  // Only with ListQuery::includes_hidden.
   bool is_being_removed = false;           // Its objects may already be deleted. See RemovalIntent.
   upload::Labels labels;
+  bool is_start_estimated = false;  // As in UploadState.
 
   [[nodiscard]] bool is_complete() const { return completion_sequence > 0; }
   [[nodiscard]] SaveTime get_save_time() const {
@@ -46,6 +47,7 @@ struct CatalogEntry {
   // The modification time, or without one the time of the last byte. 0 if unknown, as is the next.
   [[nodiscard]] std::int64_t get_recording_end_ns() const;
   [[nodiscard]] std::int64_t estimate_recording_start_ns() const;
+  [[nodiscard]] bool has_known_start() const;
   bool operator==(const CatalogEntry&) const = default;
 };
 
@@ -115,8 +117,8 @@ class Catalog {
                          Callback<SharedBytes> callback) = 0;
   virtual void list_uploads(ListQuery query, Callback<ListPage> callback) = 0;
   // Commits a tombstone for each matching version, complete or not, and then deletes its objects.
-  // After a failure either step may have happened; repeat the call to finish it. A version with a
-  // locked object stays, and the call fails with kPermissionDenied.
+  // After a failure either step may have happened; repeat the call to finish it. A version that is
+  // held, or has a locked object, stays, and the call fails with kPermissionDenied.
   virtual void remove_versions(RemoveQuery query, Callback<RemoveResult> callback) = 0;
   virtual void check_locks(upload::VersionKey key, Callback<LockReport> callback) = 0;
 };

@@ -46,6 +46,12 @@ enum class RestoreOutcome : std::uint8_t {
                  // covers.
 };
 
+struct ObjectDeletion {
+  std::vector<storage::ExportRecord> deleted_objects;
+  std::optional<Error> refusal;  // The version stays readable.
+  bool has_lost_reply = false;   // A request may still take effect.
+};
+
 // Receives the number of bytes read so far, from 0 once the archive has answered. May be null.
 using ProgressObserver = std::function<void(std::uint64_t checked_size)>;
 
@@ -68,10 +74,13 @@ class Archive {
                            Callback<SharedBytes> callback) = 0;
   // Of the recorded objects that a removal would delete.
   virtual void check_locks(Version version, Callback<LockReport> callback) = 0;
-  // Deletes the objects of a pending storage::RemovalIntent, and returns the tombstone that the
-  // caller must commit. If the intent is cancelled instead, it fails: with kPermissionDenied for a
-  // lock. After any other failure, the replicas continue.
-  virtual void apply_intent(Version version, Callback<storage::UploadState> callback) = 0;
+  // Writes `version` to a manifest without delay, and then commits it. The caller commits the
+  // reference, which is empty without an export target.
+  virtual void write_state(Version version,
+                           Callback<std::optional<storage::ManifestReference>> callback) = 0;
+  // Deletes the objects of the accepted storage::RemovalOrder ahead of its tombstone, where the
+  // archive may refuse that. The order must be chosen.
+  virtual void delete_lockable_objects(Version version, Callback<ObjectDeletion> callback) = 0;
   // Called after the commit of a tombstone. Writes its manifest, reads the versions again, and
   // deletes the objects that no tombstone keeps. Returns the keys of those that one does.
   virtual void delete_objects(upload::VersionKey key,

@@ -248,11 +248,22 @@ TEST_P(ArchiveTest, TakesTheBytesAgainIfTheObjectCannotBeChecked) {
 
 TEST_P(ArchiveTest, ObjectOfARemovedAttemptIsNoCopy) {
   save_and_export(/*should_evict=*/true);
-  archive_->is_down = true;
+  archive_->fails_deletions = true;
   EXPECT_TRUE(has_error(cluster_.remove_file(0, file_), ErrorCause::kUnavailable));
-  archive_->is_down = false;
   EXPECT_EQ(resume_upload().opened.value().resume_offset, 0U);
   expect_local_copies();
+}
+
+TEST_P(ArchiveTest, ReplicasContinueARemovalOnceTheArchiveAnswers) {
+  save_and_export(/*should_evict=*/true);
+  archive_->is_down = true;
+  EXPECT_TRUE(has_error(cluster_.remove_file(0, file_), ErrorCause::kUnavailable));
+  cluster_.run_for(60s);
+  EXPECT_EQ(cluster_.list_uploads(0).value().size(), 1U);
+  archive_->is_down = false;
+  cluster_.run_for(10s);
+  EXPECT_TRUE(cluster_.list_uploads(0).value().empty());
+  EXPECT_TRUE(archive_->objects.empty());
 }
 
 TEST_P(ArchiveTest, ReadThatOverlapsARemovalReportsNoLoss) {

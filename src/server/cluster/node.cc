@@ -40,6 +40,8 @@ Expected<> Node::update_map(const ClusterMap& map) { return components_->update_
 
 catalog::Catalog& Node::get_catalog() { return components_->catalog; }
 
+catalog::Policy& Node::get_policy() { return components_->policy; }
+
 void Node::set_query_handler(QueryHandler handler) {
   components_->query_handler = std::move(handler);
 }

@@ -6,6 +6,7 @@
 
 #include "base/task.h"
 #include "server/catalog/catalog.h"
+#include "server/catalog/policy.h"
 #include "server/cluster/core/cluster_time.h"
 #include "server/cluster/core/node_config.h"
 #include "server/cluster/core/peer_links.h"
@@ -40,6 +41,7 @@ class Node final : public Task, public catalog::Coordinator {
   // answers nothing until it is given a map of its own cluster.
   Expected<> update_map(const ClusterMap& map);
   [[nodiscard]] catalog::Catalog& get_catalog();
+  [[nodiscard]] catalog::Policy& get_policy();
 
   void set_query_handler(QueryHandler handler);
   void send_query(std::vector<std::string> servers, Buffer request,

@@ -26,6 +26,8 @@ Expected<> Node::Components::load_metadata() {
       writers.handle_record(record);
       repairs.handle_record(record);
       audit.handle_record(record);
+      takeover.handle_record(record);
+      retention.handle_record(record);
     });
   });
   context.store.set_check_observer([this](const VersionKey& key, std::uint64_t checked_size) {
@@ -233,6 +235,7 @@ void Node::Components::handle_condition(ServerId sender, const ServerCondition& 
   health.note_contact();
   if (context.condition.shares_cluster(condition)) {
     archive_replica.merge_register(condition.archive.archive_register);
+    context.condition.has_seen_retention_rules |= condition.has_seen_retention_rules;
   }
   if (context.condition.shares_map(condition)) {
     archive_replica.advance_register();
@@ -288,6 +291,8 @@ void Node::Components::run_periodic_work() {
   catch_up.start_due_merges();
   age_merger.request_due_page();
   audit.advance_scan();
+  takeover.start_due_removals();
+  retention.start_due_work();
   copies.start_size_checks();
   replica.report_repair_progress();
   health.check_health();

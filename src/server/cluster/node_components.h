@@ -5,6 +5,8 @@
 #include "server/cluster/core/health_monitor.h"
 #include "server/cluster/core/resend_limiter.h"
 #include "server/cluster/node.h"
+#include "server/cluster/policy/intent_takeover.h"
+#include "server/cluster/policy/quorum_policy.h"
 #include "server/cluster/quorum/entry_service.h"
 #include "server/cluster/quorum/quorum_catalog.h"
 #include "server/cluster/recovery/age_merger.h"
@@ -53,6 +55,9 @@ struct Node::Components {
   AgeMerger age_merger{context, catch_up_state};
   EntryService entry{context};
   QuorumCatalog catalog{context};
+  IntentTakeover takeover{context, catch_up_state};
+  RetentionScan retention{context, catch_up_state};
+  QuorumPolicy policy{context, retention};
   Router router{context.self};
   HealthMonitor health{context, router};
 

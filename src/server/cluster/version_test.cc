@@ -148,7 +148,9 @@ TEST_F(VersionTest, TombstoneCoversOnlyTheAttemptsThatItSaw) {
   ASSERT_TRUE(cluster_.upload_file(0, first_, ordinal).is_completed);
   cluster_.run_for(1s);
   cluster_.set_filter([](std::size_t from, std::size_t, const PeerMessage& message) {
-    return from != 0 || std::holds_alternative<ListRequest>(message.body);
+    const auto* sync = std::get_if<SyncRequest>(&message.body);
+    return from != 0 || std::holds_alternative<ListRequest>(message.body) ||
+           (sync != nullptr && !sync->state.is_removed());
   });
   ASSERT_FALSE(cluster_.remove_file(0, first_));
   ASSERT_TRUE(cluster_.find_record(0, first_).state.is_removed());

@@ -8,7 +8,7 @@
 #include "server/exporter/work/backlog_scan.h"
 #include "server/exporter/work/content_checker.h"
 #include "server/exporter/work/object_check.h"
-#include "server/exporter/work/removal_intent.h"
+#include "server/exporter/work/object_locks.h"
 #include "server/exporter/work/version_purge.h"
 #include "server/exporter/work/work_planner.h"
 
@@ -107,9 +107,27 @@ class StoreExporter final : public Exporter {
     check_version_locks(context_, version, std::move(callback));
   }
 
-  void apply_intent(catalog::Version version, Callback<storage::UploadState> callback) override {
+  void write_state(catalog::Version version,
+                   Callback<std::optional<storage::ManifestReference>> callback) override {
+    using Reference = std::optional<storage::ManifestReference>;
+    if (!context_.target) {
+      return context_.coordinator.commit_state(std::move(version.key), std::move(version.state),
+                                               [callback](const Expected<>& result) {
+                                                 callback(result.map([] { return Reference(); }));
+                                               });
+    }
+    if (const Expected<> writable = context_.archive.check_writable(); !writable) {
+      return post_result(callback, make_unexpected(writable.error()));
+    }
+    manifests_.write_removal(
+        std::move(version),
+        [callback](const Expected<storage::ManifestReference>& reference) { callback(reference); });
+  }
+
+  void delete_lockable_objects(catalog::Version version,
+                               Callback<catalog::ObjectDeletion> callback) override {
     HAUL_CHECK(context_.target);
-    apply_removal_intent(context_, manifests_, std::move(version), std::move(callback));
+    exporter::delete_lockable_objects(context_, std::move(version), std::move(callback));
   }
 
   void delete_objects(upload::VersionKey key,

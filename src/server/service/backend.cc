@@ -41,6 +41,19 @@ void describe_export(const exporter::ExportStatistics& statistics, admin::Server
     status.warnings.push_back("webhook: " + statistics.webhook_failure);
 }
 
+void describe_retention(const catalog::RetentionStatistics& statistics, admin::ServerStatus& status,
+                        MetricSet& metrics) {
+  metrics.add("retention_passes_total", "Passes of the retention rules over this server's trucks.",
+              statistics.pass_count);
+  metrics.add("retention_deleted_uploads_total", "Versions that this server's passes have deleted.",
+              statistics.deleted_version_count);
+  metrics.add("retention_deleted_bytes_total", "Their bytes.", statistics.deleted_byte_count);
+  metrics.add("retention_failing",
+              "1 if the latest pass has left an expired version, for a failure.",
+              statistics.failure.empty() ? 0 : 1);
+  if (!statistics.failure.empty()) status.warnings.push_back("retention: " + statistics.failure);
+}
+
 }  // namespace
 
 Expected<std::unique_ptr<Backend>> Backend::open(runtime::EventLoop& loop, const Settings& settings,
@@ -157,6 +170,8 @@ void Backend::handle_request(ingest::IngestRequest request) {
   cluster_->get_node().handle_request(std::move(request));
 }
 
+catalog::Policy& Backend::get_policy() const { return cluster_->get_node().get_policy(); }
+
 catalog::Catalog& Backend::get_catalog() const { return cluster_->get_node().get_catalog(); }
 
 void Backend::apply_settings(const Settings& settings, const tls::CredentialsPtr& credentials) {
@@ -209,6 +224,7 @@ void Backend::describe(admin::ServerStatus& status, MetricSet& metrics) const {
     status.warnings.push_back(node_config_.loss_message);
   }
   if (!is_single_) describe_cluster(cluster, status, metrics);
+  describe_retention(get_policy().get_retention_statistics(), status, metrics);
   if (exporter_) describe_export(exporter_->get_statistics(), status, metrics);
 }
 

@@ -25,6 +25,7 @@ class Backend {
 
   void handle_request(ingest::IngestRequest request);
   [[nodiscard]] catalog::Catalog& get_catalog() const;
+  [[nodiscard]] catalog::Policy& get_policy() const;
   void apply_settings(const Settings& settings, const tls::CredentialsPtr& credentials);
   // Thread-safe.
   // True if release 0.2 has used the data directory.

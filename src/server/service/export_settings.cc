@@ -99,6 +99,7 @@ void read_webhook_config(config::Table table, exporter::WebhookConfig& webhook) 
   read_secret(table, "bearer_token", webhook.bearer_token);
   table.read("ca_file", webhook.ca_file);
   table.read("timeout", webhook.timeout, 1s, 1h);
+  table.read("removed_events", webhook.sends_removed_events);
 }
 
 }  // namespace

@@ -15,6 +15,7 @@
 #include "server/service/archive_routes.h"
 #include "server/service/backend.h"
 #include "server/service/fleet_routes.h"
+#include "server/service/policy_routes.h"
 #include "server/service/shard.h"
 
 namespace haul::server {
@@ -131,6 +132,7 @@ class Service {
           fleet_->get_access().authorize_holder(loop_.get_time(), client, std::move(callback));
         },
         settings.startup.data_directory / "access.log");
+    add_policy_routes(*admin_, backend_->get_policy());
     add_archive_routes(*admin_, *backend_, configuration_.credentials->get_identity().name);
     fleet_routes_.emplace(*admin_, fleet_->get_orders(), fleet_->get_listings(), fleet_->get_view(),
                           configuration_.credentials, std::move(check_agent_config));

@@ -24,7 +24,7 @@ class DiskStore final : public Store {
         wall_clock_(std::move(wall_clock)),
         jobs_(disk, now),
         index_(jobs_, file_system_, errors_, config_, std::move(recovered)),
-        uptime_(index_, records_, std::move(raw_clock), now) {}
+        uptime_(index_, records_, std::move(raw_clock), config.max_uptime_advance, now) {}
 
   Expected<> load(DiskSpace space, bool is_migrated) {
     HAUL_TRY(records_.load());

@@ -40,6 +40,10 @@ struct StoreConfig {
   // For Bloom filters and block directories: about 6 bytes for each record that it covers.
   std::uint64_t index_cache_bytes = 128 * kMebibyte;
 
+  // A longer advance of the raw clock between two readings may be a jump, as in a migration of a
+  // virtual machine, and counts only this much towards ages.
+  Duration max_uptime_advance = 10s;
+
   // File sizes.
   std::uint64_t segment_bytes = 256 * kMebibyte;
   std::uint64_t journal_bytes = 16 * kMebibyte;

@@ -114,6 +114,21 @@ const std::optional<upload::Seal>& select_seal(const UploadState& left, const Up
   return left.seal == right.seal || get_rank(left) > get_rank(right) ? left.seal : right.seal;
 }
 
+RemovalIntent merge_intents(const RemovalIntent& left, const RemovalIntent& right) {
+  return {std::max(left.attempt, right.attempt), std::max(left.prepared, right.prepared),
+          std::max(left.accepted, right.accepted),
+          std::max(left.cancelled_ballot, right.cancelled_ballot)};
+}
+
+// At equal revisions, a hold outranks its release.
+PolicyState merge_policies(const PolicyState& left, const PolicyState& right) {
+  PolicyState merged =
+      std::tie(left.revision, left.content) < std::tie(right.revision, right.content) ? right
+                                                                                      : left;
+  merged.reserved_revision = std::max(left.reserved_revision, right.reserved_revision);
+  return merged;
+}
+
 }  // namespace
 
 std::strong_ordering Attempt::operator<=>(const Attempt& other) const {
@@ -185,10 +200,25 @@ void UploadState::record_append(std::uint64_t size, std::int64_t unix_seconds) {
   last_append = std::max(last_append, {latest_attempt, size, unix_seconds});
 }
 
-UploadState UploadState::make_intent() const {
-  const bool is_pending = has_pending_intent() && removal_intent.attempt == latest_attempt;
-  return {.latest_attempt = latest_attempt,
-          .removal_intent = {latest_attempt, removal_intent.number + (is_pending ? 0 : 1)}};
+const ExportRecord* UploadState::find_object_with_pending_delete() const {
+  const RemovalOrder& order = removal_intent.accepted;
+  if (order.verdict != RemovalVerdict::kRefusedAfterLostReply ||
+      (!completions.empty() && completions.back().attempt > order.attempt)) {
+    return nullptr;
+  }
+  const auto object = std::ranges::find_if(exports, [&](const ExportRecord& candidate) {
+    return candidate.is_copy && candidate.status != ObjectStatus::kDeleted &&
+           !is_covered(candidate.attempt) && candidate.attempt <= order.attempt &&
+           (find_object() == nullptr || find_object() == &candidate);
+  });
+  return object == exports.end() ? nullptr : &*object;
+}
+
+bool UploadState::is_being_removed() const {
+  const RemovalOrder& order = removal_intent.accepted;
+  if (order.verdict == RemovalVerdict::kDelete) return !is_covered(order.attempt);
+  const ExportRecord* object = find_object_with_pending_delete();
+  return object != nullptr && object->status == ObjectStatus::kLost;
 }
 
 UploadState UploadState::make_tombstone(bool keeps_objects) const {
@@ -199,6 +229,13 @@ UploadState UploadState::make_tombstone(bool keeps_objects) const {
           .removed_attempt = covered,
           .kept_attempt = keeps_objects ? covered : Attempt{},
           .removal_count = removal_count + (is_live() ? 1 : 0)};
+}
+
+UploadState UploadState::make_tombstone(const RemovalOrder& order) const {
+  return UploadState{.latest_attempt = order.attempt,
+                     .removed_attempt = removed_attempt,
+                     .removal_count = removal_count}
+      .make_tombstone(order.keeps_objects);
 }
 
 UploadState merge_states(const UploadState& left, const UploadState& right) {
@@ -218,8 +255,11 @@ UploadState merge_states(const UploadState& left, const UploadState& right) {
       .fenced_attempt = std::max(left.fenced_attempt, right.fenced_attempt),
       .last_append = std::max(left.last_append, right.last_append),
       .former_holders = concatenate_lists(left.former_holders, right.former_holders),
-      .removal_intent = std::max(left.removal_intent, right.removal_intent),
-      .declared_labels = std::max(left.declared_labels, right.declared_labels)};
+      .removal_intent = merge_intents(left.removal_intent, right.removal_intent),
+      .declared_labels = std::max(left.declared_labels, right.declared_labels),
+      .notified_removal = std::max(left.notified_removal, right.notified_removal),
+      .policy = merge_policies(left.policy, right.policy),
+      .is_start_estimated = left.is_start_estimated || right.is_start_estimated};
   if (merged.declared_labels && merged.is_covered(merged.declared_labels->attempt))
     merged.declared_labels.reset();
   for (const UploadState* state : {&left, &right}) {

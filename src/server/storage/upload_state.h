@@ -105,14 +105,34 @@ struct ManifestReference {
   auto operator<=>(const ManifestReference&) const = default;
 };
 
-// An order to remove the attempts up to `attempt`, which the archive may refuse for a lock. The
-// highest one remains. See models/intent.m.
-struct RemovalIntent {
-  Attempt attempt;
-  std::uint64_t number = 0;  // Rises with each intent of the version.
-  bool is_cancelled = false;
+enum class RemovalVerdict : std::uint8_t {
+  kUndecided = 0,
+  kDelete = 1,
+  kCancel = 2,
+  kRefused = 3,                // After kDelete, the archive has refused to delete a locked object.
+  kRefusedAfterLostReply = 4,  // The same, but an earlier DELETE may still take effect.
+};
 
-  HAUL_FIELDS(attempt, number, is_cancelled)
+// An order to remove the attempts up to `attempt`. Of two, the higher one remains.
+struct RemovalOrder {
+  std::uint64_t ballot = 0;
+  RemovalVerdict verdict = RemovalVerdict::kUndecided;
+  Attempt attempt;
+  bool keeps_objects = false;
+  std::uint64_t rules_revision = 0;  // Of the retention rules that gave it; 0 for an operator's.
+
+  HAUL_FIELDS(ballot, verdict, attempt, keeps_objects, rules_revision)
+  auto operator<=>(const RemovalOrder&) const = default;
+};
+
+// The Paxos acceptor by which servers agree on a deletion. See models/decision.m.
+struct RemovalIntent {
+  Attempt attempt;  // The highest of any order.
+  RemovalOrder prepared;
+  RemovalOrder accepted;
+  std::uint64_t cancelled_ballot = 0;  // It has chosen a verdict other than kDelete.
+
+  HAUL_FIELDS(attempt, prepared, accepted, cancelled_ballot)
   auto operator<=>(const RemovalIntent&) const = default;
 };
 
@@ -123,6 +143,17 @@ struct DeclaredLabels {
 
   HAUL_FIELDS(attempt, labels)
   auto operator<=>(const DeclaredLabels&) const = default;
+};
+
+// A hold or the retention rules, as catalog/policy.h encodes them.
+struct PolicyState {
+  // A writer first reserves its revision, so that no failed write outranks a later one.
+  std::uint64_t reserved_revision = 0;
+  std::uint64_t revision = 0;
+  std::string content;  // Of the highest revision. Empty after a release.
+
+  HAUL_FIELDS(reserved_revision, revision, content)
+  bool operator==(const PolicyState&) const = default;
 };
 
 struct UploadState {
@@ -160,6 +191,9 @@ struct UploadState {
   std::int64_t recording_start_ns = 0;
   RemovalIntent removal_intent;
   std::optional<DeclaredLabels> declared_labels;  // A tombstone deletes them.
+  Attempt notified_removal;         // The tombstone whose event the webhook has acknowledged.
+  PolicyState policy;               // Only under a key for which is_policy_key().
+  bool is_start_estimated = false;  // Some attempt did not know recording_start_ns.
 
   [[nodiscard]] bool is_covered(const Attempt& attempt) const { return attempt <= removed_attempt; }
   // A replica acknowledges nothing further for `attempt`, whose truck must start another.
@@ -171,13 +205,19 @@ struct UploadState {
   // It has a tombstone that covers every attempt, so its bytes are freed.
   [[nodiscard]] bool is_removed() const { return removed_attempt.is_set() && !is_live(); }
   // Its objects may already be deleted. A tombstone or a cancellation will follow.
+  [[nodiscard]] bool is_being_removed() const;
+  // The same, or servers have yet to agree on a removal.
   [[nodiscard]] bool has_pending_intent() const {
-    return !removal_intent.is_cancelled && !is_covered(removal_intent.attempt);
+    const RemovalOrder& order = removal_intent.prepared;
+    return (order.ballot > removal_intent.cancelled_ballot && !is_covered(order.attempt)) ||
+           is_being_removed();
   }
+  // The object whose deletion the archive has refused, if a delayed DELETE may still reach it.
+  [[nodiscard]] const ExportRecord* find_object_with_pending_delete() const;
   // A DELETE of `object` may be in flight, even after a cancellation, so `attempt` must not rely on
   // it.
   [[nodiscard]] bool is_endangered(const ExportRecord& object, const Attempt& attempt) const {
-    return removal_intent.number > 0 && object.attempt <= removal_intent.attempt &&
+    return removal_intent.prepared.ballot > 0 && object.attempt <= removal_intent.attempt &&
            attempt > removal_intent.attempt;
   }
   // Some completion is uncovered; completions.back() is then the latest.
@@ -210,16 +250,16 @@ struct UploadState {
   // Precedes add_synced_size() for new bytes. Repair, which stays within the known size, is no
   // append.
   void record_append(std::uint64_t size, std::int64_t unix_seconds);
-  // A state with a pending intent for the attempts up to latest_attempt.
-  [[nodiscard]] UploadState make_intent() const;
   // A state that covers exactly the attempts up to latest_attempt.
   [[nodiscard]] UploadState make_tombstone(bool keeps_objects) const;
+  // The same for the attempts up to order.attempt.
+  [[nodiscard]] UploadState make_tombstone(const RemovalOrder& order) const;
 
   HAUL_FIELDS(latest_attempt, removed_attempt, kept_attempt, removal_count, expected_size,
               expected_sha256, modification_time_ns, seal, completions, synced_prefixes, exports,
               reserved_ordinal, archived_attempt, purged_attempt, manifest, fenced_attempt,
               last_append, saved_modification_time_ns, former_holders, recording_start_ns,
-              removal_intent, declared_labels)
+              removal_intent, declared_labels, notified_removal, policy, is_start_estimated)
   bool operator==(const UploadState&) const = default;
 };
 
@@ -235,6 +275,11 @@ inline upload::VersionKey make_reservation_key(std::string truck, std::string na
 inline bool is_reservation_key(const upload::VersionKey& key) {
   return key.upload_id == upload::VersionId{};
 }
+
+// The records of holds and retention rules have reservation keys of this truck. No certificate can
+// name it.
+inline constexpr const char* kPolicyTruck = "\tpolicy";
+inline bool is_policy_key(const upload::VersionKey& key) { return key.truck == kPolicyTruck; }
 
 // For messages: the name and the truck, quoted and escaped.
 std::string describe_upload(const std::string& truck, const std::string& name);

@@ -13,7 +13,13 @@ UploadState draw_state(RandomSource& random) {
   const auto draw_attempt = [&] { return Attempt{{random.draw_below(4)}, random.draw_below(3)}; };
   UploadState state{.latest_attempt = draw_attempt(), .expected_size = random.draw_below(3)};
   state.fenced_attempt = draw_attempt();
-  state.removal_intent = {draw_attempt(), random.draw_below(3), random.draw_bool(0.5)};
+  const auto draw_order = [&] {
+    return RemovalOrder{random.draw_below(3), static_cast<RemovalVerdict>(random.draw_below(5)),
+                        draw_attempt()};
+  };
+  state.removal_intent = {draw_attempt(), draw_order(), draw_order(), random.draw_below(3)};
+  state.notified_removal = draw_attempt();
+  state.policy = {random.draw_below(3), random.draw_below(3), random.draw_bool(0.5) ? "hold" : ""};
   state.former_holders = {{random.draw_below(2), random.draw_below(3)}};
   state.record_append(random.draw_below(4), random.draw_u32() % 3);
   state.add_synced_size(random.draw_below(4));

@@ -6,9 +6,6 @@ namespace haul::storage {
 namespace {
 
 constexpr Duration kReadingInterval = 1s;
-// A longer advance between two readings may be a jump of the counter, as in a migration of a
-// virtual machine.
-constexpr Duration kMaxAdvance = 10s;
 // One part in this many is not counted, since an oscillator may be that fast.
 constexpr int kRateMarginDivisor = 1000;
 constexpr Duration kUptimeSaveInterval = 1min;
@@ -16,17 +13,18 @@ constexpr Duration kUptimeSaveInterval = 1min;
 }  // namespace
 
 UptimeCounter::UptimeCounter(const Index& index, RecordTable& records, Store::RawClock raw_clock,
-                             TimePoint now)
+                             Duration max_advance, TimePoint now)
     : index_(index),
       records_(records),
       raw_clock_(std::move(raw_clock)),
+      max_advance_(max_advance),
       reading_(raw_clock_(now)),
       deadline_(now + kReadingInterval),
       save_time_(now + kUptimeSaveInterval) {}
 
 void UptimeCounter::process(TimePoint now) {
   const Duration previous_reading = std::exchange(reading_, raw_clock_(now));
-  const Duration advance = std::clamp(reading_ - previous_reading, Duration(), kMaxAdvance);
+  const Duration advance = std::clamp(reading_ - previous_reading, Duration(), max_advance_);
   records_.add_uptime(advance * (kRateMarginDivisor - 1) / kRateMarginDivisor);
   if (now >= deadline_) deadline_ = now + kReadingInterval;
   if (now < save_time_) return;

@@ -8,7 +8,8 @@ namespace haul::storage {
 
 class UptimeCounter {
  public:
-  UptimeCounter(const Index& index, RecordTable& records, Store::RawClock raw_clock, TimePoint now);
+  UptimeCounter(const Index& index, RecordTable& records, Store::RawClock raw_clock,
+                Duration max_advance, TimePoint now);
 
   // Call it before each use of RecordTable::get_uptime().
   void process(TimePoint now);
@@ -21,6 +22,7 @@ class UptimeCounter {
   const Index& index_;
   RecordTable& records_;
   Store::RawClock raw_clock_;
+  Duration max_advance_;
   Duration reading_;
   TimePoint deadline_;
   TimePoint save_time_;

@@ -19,9 +19,9 @@ TimePoint get_cutoff(const std::optional<catalog::AgeLimit>& limit, TimePoint no
 void AgeChecker::record_arrival(const CommitReport& report) {
   Version& version = versions_[report.key];
   if (report.seal) {
-    version.seal_times.try_emplace(report.ordinal, world_.get_time());
+    version.seal_times.try_emplace(report.ordinal, world_.get_calendar_time());
   } else if (version.offset_times.lower_bound(report.offset) == version.offset_times.end()) {
-    version.offset_times.emplace(report.offset, world_.get_time());
+    version.offset_times.emplace(report.offset, world_.get_calendar_time());
   }
 }
 
@@ -42,7 +42,7 @@ void AgeChecker::record_state(const storage::UploadRecord& record) {
   const upload::Ordinal ordinal = record.state.removed_attempt.ordinal;
   Version& version = versions_[record.key];
   if (std::ranges::count(version.tombstones, ordinal, &Tombstone::ordinal) > 0) return;
-  Tombstone tombstone{ordinal, world_.get_time(), TimePoint::min()};
+  Tombstone tombstone{ordinal, world_.get_calendar_time(), TimePoint::min()};
   for (const auto& [filter, age_limit] : removals_) {
     if (filter.truck == record.key.truck && filter.name == record.key.name &&
         filter.upload_id.value_or(record.key.upload_id) == record.key.upload_id) {

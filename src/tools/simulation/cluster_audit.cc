@@ -29,6 +29,10 @@ class Auditor {
     if (!wait_until(kRecoveryTimeout, [&] { return cluster_.is_healthy(); })) {
       return report_timeout("the cluster is not healthy");
     }
+    // The replicas continue a removal that has failed.
+    if (!wait_until(kRecoveryTimeout, [&] { return !has_pending_intent(); })) {
+      return report_timeout("a removal is neither completed nor cancelled");
+    }
     for (std::size_t index = 0; index < cluster_.get_server_count(); ++index) {
       if (cluster_.get_server(index).is_running() && !read_everything(index)) return;
     }
@@ -170,6 +174,18 @@ class Auditor {
       if (server.is_running()) disks.emplace_back(server.get_disk());
     }
     return disks;
+  }
+
+  bool has_pending_intent() {
+    if (world_.get_history().removes.empty()) return false;
+    std::deque<SyncedState> disks = read_disks();
+    return std::ranges::any_of(world_.get_files().list_keys(), [&](const upload::VersionKey& key) {
+      storage::UploadState state;
+      for (SyncedState& disk : disks) {
+        if (const auto record = disk.find_record(key)) state = merge_states(state, record->state);
+      }
+      return state.has_pending_intent();
+    });
   }
 
   void check_forked_copies() {

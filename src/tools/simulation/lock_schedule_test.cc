@@ -107,5 +107,54 @@ TEST_P(LockScheduleTest, FileThatIsSentAgainSurvivesTheDeleteOfACancelledIntent)
   expect_latest(second_, file_x_);
 }
 
+TEST_P(LockScheduleTest, DeleteThatOutlastsTheLockCompletesTheRemoval) {
+  ASSERT_TRUE(start_removal(&ArchiveConditions::holds_deletes));
+  restart_server(first_, CrashKind::kKill);
+  archive_.get_conditions().holds_deletes = false;
+  archive_.set_lock(key_, true);
+  ASSERT_TRUE(wait_for_answer(Outcome::kSucceeded));
+  archive_.set_lock(key_, false);
+  archive_.release_requests();
+  ASSERT_THAT(archive_.list_data_keys(), IsEmpty());
+  cluster_.run_for(1min);
+  EXPECT_EQ(get_latest(second_), Outcome::kNotFound);
+}
+
+TEST_P(LockScheduleTest, LostObjectOfADefinitelyRefusedRemovalStaysListed) {
+  ASSERT_TRUE(start_removal(&ArchiveConditions::holds_deletes));
+  archive_.set_lock(key_, true);
+  archive_.release_requests();
+  ASSERT_TRUE(wait_for_answer(Outcome::kSucceeded));
+  archive_.lose_object(key_);
+  cluster_.run_for(1min);
+  EXPECT_EQ(get_latest(second_), Outcome::kUnknown);
+  EXPECT_EQ(cluster_.get_operator().get_last_error().cause, ErrorCause::kDamaged);
+}
+
+class DefaultRetentionScheduleTest : public ClusterFixture,
+                                     public testing::WithParamInterface<bool> {
+ protected:
+  DefaultRetentionScheduleTest()
+      : ClusterFixture(
+            {.has_archive = true,
+             .evicts = true,
+             .archive_features = {
+                 .has_locks = true, .reports_locks = GetParam(), .has_default_retention = true}}) {}
+};
+
+INSTANTIATE_TEST_SUITE_P(ReportsLocks, DefaultRetentionScheduleTest, testing::Bool());
+
+TEST_P(DefaultRetentionScheduleTest, VersionWhoseExportIsInFlightStays) {
+  SimulatedArchive& archive = cluster_.get_archive();
+  archive.get_conditions().holds_writes = true;
+  const SeededFile& file = cluster_.create_file(0, "clip", 1000, 3);
+  ASSERT_TRUE(upload_file(file));
+  ASSERT_TRUE(cluster_.run_until(30s, [&] { return archive.get_held_request_count() > 0; }));
+  EXPECT_EQ(remove_file(first_, file), Outcome::kUnknown);
+  archive.release_requests();
+  ASSERT_TRUE(wait_for_eviction());
+  expect_latest(second_, file);
+}
+
 }  // namespace
 }  // namespace haul::simulation

@@ -7,6 +7,7 @@
 #include "tools/simulation/cluster_faults.h"
 #include "tools/simulation/cluster_load.h"
 #include "tools/simulation/fault_sequences.h"
+#include "tools/simulation/policy_load.h"
 #include "tools/simulation/random_draw.h"
 #include "tools/simulation/synced_state.h"
 
@@ -15,6 +16,9 @@ namespace {
 
 constexpr Duration kFaultPhaseDuration = 20s;
 constexpr Duration kRebuildPhaseDuration = 8s;
+constexpr Duration kRetentionPhaseDuration = 30s;
+// Longer than the takeovers of an intent, and than the delays of the purge that follows.
+constexpr Duration kDeletionTimeout = 100s;
 constexpr Duration kBackupAge = 3s;
 constexpr Duration kFailoverPhaseDuration = 4s;
 constexpr Duration kAbandonmentPhaseDuration = 8s;
@@ -146,7 +150,82 @@ ClusterRunResult run_shape(const ClusterShape& shape) {
           observation_count, cluster.get_world().get_violations()};
 }
 
+// The audit expects that nothing changes, so the deletions end first.
+std::size_t audit_policy(SimulatedCluster& cluster, PolicyLoad& policy_load) {
+  cluster.run_for(kDeletionTimeout);
+  const std::size_t observation_count = audit_cluster(cluster);
+  World& world = cluster.get_world();
+  if (!world.get_violations().empty()) return observation_count;
+  cluster.get_policy_checker().check_list(world.get_history().lists.back());
+  policy_load.check_hold_list();
+  return observation_count;
+}
+
+void require_expiry(SimulatedCluster& cluster, PolicyLoad& policy_load) {
+  policy_load.release_all_holds();
+  policy_load.require_rules({{{"*", 24h}}});
+  // A postdated version needs twice its age.
+  cluster.skip_time(49h);
+  audit_policy(cluster, policy_load);
+  World& world = cluster.get_world();
+  if (!world.get_violations().empty()) return;
+  for (const history::ListEntry& entry : world.get_history().lists.back().entries) {
+    if (!entry.is_complete) continue;
+    world.report_violation(fmt::format("retention has kept {} of {} with upload id {}",
+                                       entry.version.name, entry.version.truck,
+                                       entry.version.upload_id));
+  }
+}
+
 }  // namespace
+
+ClusterRunResult run_random_retention(std::uint64_t seed) {
+  ClusterShape shape = draw_shape(seed);
+  shape.agents.clear();
+  shape.shares_first_truck = false;
+  shape.skips_time = true;
+  shape.has_clock_faults = seed % 4 != 0;
+  shape.erasure_probability = 0;
+  SimulatedCluster cluster(shape);
+  World& world = cluster.get_world();
+  FaultTimeline timeline(world);
+  PolicyLoad policy_load(cluster, timeline);
+  std::deque<ClusterLoad> loads;
+  const auto run_load = [&](Duration duration) {
+    loads.emplace_back(cluster, world.get_time() + duration);
+    policy_load.start_commands(world.get_time() + duration);
+    cluster.run_for(duration);
+  };
+  ClusterFaults faults(cluster, timeline, TimePoint(kRetentionPhaseDuration));
+  run_load(kRetentionPhaseDuration);
+  faults.heal_everything();
+  audit_policy(cluster, policy_load);
+  if (shape.evicts && world.get_violations().empty()) {
+    const SimulatedCluster::Backup backup = timeline.get_random().draw_bool(0.7)
+                                                ? cluster.back_up_all_disks()
+                                                : SimulatedCluster::Backup();
+    run_load(kRebuildPhaseDuration);
+    audit_policy(cluster, policy_load);
+    if (wait_for_export(cluster)) {
+      const bool uses_old_hosts = !backup.empty() && timeline.get_random().draw_bool(0.5);
+      timeline.log_event(fmt::format("every disk is {}; uses_old_hosts={}",
+                                     backup.empty() ? "lost" : "restored", uses_old_hosts));
+      cluster.restore_all_disks(backup, uses_old_hosts);
+      run_load(kRebuildPhaseDuration);
+      audit_policy(cluster, policy_load);
+    }
+  }
+  if (world.get_violations().empty()) require_expiry(cluster, policy_load);
+  return {fmt::format("{} servers, has_archive={} evicts={} has_locks={}\n{}{}{} days, {} uploads, "
+                      "{} holds, {} versions deleted by rules\n",
+                      shape.member_count, shape.has_archive, shape.evicts,
+                      shape.archive_features.has_locks, timeline.get_log(),
+                      cluster.describe_state() + describe_records(cluster),
+                      world.get_calendar_time().time_since_epoch() / 24h,
+                      world.get_history().uploads.size(), policy_load.get_added_hold_count(),
+                      cluster.get_policy_checker().count_expired_versions()),
+          world.get_violations().empty() ? world.check_history() : 0, world.get_violations()};
+}
 
 ClusterRunResult run_random_cluster(std::uint64_t seed) { return run_shape(draw_shape(seed)); }
 

@@ -18,5 +18,7 @@ struct ClusterRunResult {
 ClusterRunResult run_random_cluster(std::uint64_t seed);
 // The same with one agent, whose faults and rotations are several times as frequent.
 ClusterRunResult run_random_agent(std::uint64_t seed);
+// The same over years, with PolicyLoad. At the end every version must expire.
+ClusterRunResult run_random_retention(std::uint64_t seed);
 
 }  // namespace haul::simulation

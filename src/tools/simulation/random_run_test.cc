@@ -72,6 +72,14 @@ TEST(RandomRunTest, ClusterSeedsKeepThePromises) {
   }
 }
 
+TEST(RandomRunTest, RetentionSeedsKeepThePromises) {
+  for (std::uint64_t seed = 1; seed <= 2; ++seed) {
+    const ClusterRunResult result = run_random_retention(seed);
+    EXPECT_THAT(result.violations, testing::IsEmpty()) << "haul stress retention --seed " << seed;
+    EXPECT_THAT(result.log, testing::Not(testing::HasSubstr(" 0 versions deleted")));
+  }
+}
+
 // The seed has a backlog of 2 kB files on three servers.
 TEST(OverloadTest, BacklogOfSmallFilesKeepsTheGoodput) {
   const ClusterRunResult result = run_overload(108);

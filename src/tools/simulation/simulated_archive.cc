@@ -109,19 +109,17 @@ class SimulatedArchive::Client final : public exporter::Target {
 
   void delete_object(std::string key, Callback<> callback) override {
     if (archive_.conditions_.holds_delete_replies) callback = hold_reply(std::move(callback));
-    // A DELETE that is delayed beyond a lock's end is the limit LATE_DELETE of models/intent.m.
-    send_request(
-        key, archive_.conditions_.holds_deletes, std::move(callback),
-        [key, was_locked = archive_.is_locked(key)](SimulatedArchive& archive) -> Expected<> {
-          if (was_locked || archive.is_locked(key)) {
-            return make_error(ErrorCause::kPermissionDenied, "object {} is locked", key);
-          }
-          if (is_data_key(key) && archive.present_objects_.contains(key)) {
-            archive.observer_(*archive.present_objects_.at(key));
-          }
-          archive.end_object(key, false);
-          return Expected<>();
-        });
+    send_request(key, archive_.conditions_.holds_deletes, std::move(callback),
+                 [key](SimulatedArchive& archive) -> Expected<> {
+                   if (archive.is_locked(key)) {
+                     return make_error(ErrorCause::kPermissionDenied, "object {} is locked", key);
+                   }
+                   if (is_data_key(key) && archive.present_objects_.contains(key)) {
+                     archive.observer_(*archive.present_objects_.at(key));
+                   }
+                   archive.end_object(key, false);
+                   return Expected<>();
+                 });
   }
 
   [[nodiscard]] bool may_have_locks() const override { return archive_.features_.has_locks; }
@@ -237,7 +235,9 @@ void SimulatedArchive::set_lock(const std::string& key, bool is_locked) {
 }
 
 bool SimulatedArchive::is_locked(const std::string& key) const {
-  return locked_keys_.contains(key) && present_objects_.contains(key);
+  if (key.empty()) return features_.has_default_retention;
+  return (features_.has_default_retention || locked_keys_.contains(key)) &&
+         present_objects_.contains(key);
 }
 
 void SimulatedArchive::lose_object(const std::string& key) { end_object(key, true); }

@@ -17,7 +17,8 @@ struct ArchiveFeatures {
   bool echoes_checksums = true;
   bool has_reliable_tags = true;  // False, as for a directory: an altered object keeps its tag.
   bool has_locks = false;
-  bool reports_locks = true;  // False: the servers lack the permission to read them.
+  bool reports_locks = true;           // False: the servers lack the permission to read them.
+  bool has_default_retention = false;  // Every object is locked.
 };
 
 // May change at any time. The probabilities are per request.

@@ -31,8 +31,14 @@ class SimulatedClocks {
     oscillator_rate_ = oscillator_rate;
   }
 
+  // Both clocks advance by `duration` at once.
+  void skip_time(Duration duration) {
+    skipped_time_ += duration;
+    boot_time_ -= duration;
+  }
+
   [[nodiscard]] std::int64_t read_unix_seconds(TimePoint now) const {
-    return to_unix_seconds(now + get_offset(now));
+    return to_unix_seconds(now + skipped_time_ + get_offset(now));
   }
   [[nodiscard]] Duration read_raw_clock(TimePoint now) const {
     return from_seconds(to_seconds(now - boot_time_) * oscillator_rate_);
@@ -43,6 +49,7 @@ class SimulatedClocks {
     return offset_ + from_seconds(to_seconds(now - change_time_) * slew_rate_);
   }
 
+  Duration skipped_time_{};
   Duration offset_{};
   TimePoint change_time_;
   double slew_rate_ = 0;

@@ -45,7 +45,10 @@ SimulatedCluster::SimulatedCluster(const ClusterShape& shape)
       random_(world_.draw_seed()),
       durability_checker_(*this, shape.commit_check_probability),
       archive_(world_, shape.archive_features,
-               std::bind_front(&DurabilityChecker::check_deleted_object, &durability_checker_)),
+               [this](const ArchivedObject& object) {
+                 durability_checker_.check_deleted_object(object);
+                 policy_checker_.check_deleted_object(object.key);
+               }),
       webhook_(world_),
       peer_network_(world_, std::bind_front(&SimulatedCluster::deliver_peer_message, this)),
       map_service_(make_map(shape), shape.replacement_timeout),
@@ -80,7 +83,11 @@ SimulatedServerConfig SimulatedCluster::make_server_config(std::size_t index) {
       std::bind_front(&DurabilityChecker::record_reservation, &durability_checker_);
   config.handle_open = std::bind_front(&DurabilityChecker::record_open, &durability_checker_);
   config.handle_arrival = std::bind_front(&AgeChecker::record_arrival, &age_checker_);
-  config.handle_record = std::bind_front(&AgeChecker::record_state, &age_checker_);
+  config.handle_record = [this](const storage::UploadRecord& record) {
+    policy_checker_.record_state(record);
+    age_checker_.record_state(record);
+  };
+  if (shape_.skips_time) config.store.max_uptime_advance = 100 * 24h;
   config.handle_commit = [this](const CommitReport& report) {
     durability_checker_.check_commit(report);
     age_checker_.record_commit(report);
@@ -240,6 +247,12 @@ void SimulatedCluster::set_map_service_reachable(std::size_t index, bool is_reac
 
 bool SimulatedCluster::add_server(std::size_t index, const std::string& lost_name) {
   return start_server(index) && map_service_.add_server(make_server_entry(index), lost_name);
+}
+
+void SimulatedCluster::skip_time(Duration duration) {
+  HAUL_CHECK(shape_.skips_time);
+  world_.skip_time(duration);
+  for (Host& host : hosts_) host.server.get_clocks().skip_time(duration);
 }
 
 bool SimulatedCluster::run_for(Duration duration) {

@@ -10,6 +10,7 @@
 #include "tools/simulation/durability_checker.h"
 #include "tools/simulation/map_service.h"
 #include "tools/simulation/peer_network.h"
+#include "tools/simulation/policy_checker.h"
 #include "tools/simulation/simulated_agent.h"
 #include "tools/simulation/simulated_operator.h"
 #include "tools/simulation/simulated_server.h"
@@ -28,6 +29,7 @@ struct ClusterShape {
   bool shares_first_truck = false;  // The first agent is truck-0, which also runs `send`.
   bool stresses_agents = false;     // See run_random_agent().
   bool has_clock_faults = false;    // See ClockFaults.
+  bool skips_time = false;          // See SimulatedCluster::skip_time().
   double erasure_probability = 0;   // Of an erasure by age beside each query of ClusterLoad.
   double truck_rate_mbit = 2;
   Duration truck_rtt = 20ms;
@@ -63,6 +65,7 @@ class SimulatedCluster {
   SimulatedWebhook& get_webhook() { return webhook_; }
   DurabilityChecker& get_durability_checker() { return durability_checker_; }
   AgeChecker& get_age_checker() { return age_checker_; }
+  PolicyChecker& get_policy_checker() { return policy_checker_; }
   PeerNetwork& get_peer_network() { return peer_network_; }
   MapService& get_map_service() { return map_service_; }
   SimulatedOperator& get_operator() { return operator_; }
@@ -109,6 +112,10 @@ class SimulatedCluster {
   // Starts a spare server and adds it to the map. False if the map service refuses.
   bool add_server(std::size_t index, const std::string& lost_name = {});
 
+  // Lets `duration` pass for the servers' clocks, without any event. Requires
+  // ClusterShape::skips_time.
+  void skip_time(Duration duration);
+
   // Each returns early, and false, at the first violation. run_until() is also false on timeout.
   bool run_for(Duration duration);
   bool run_until(Duration timeout, const std::function<bool()>& is_done);
@@ -140,6 +147,7 @@ class SimulatedCluster {
   SeededRandom random_;
   DurabilityChecker durability_checker_;
   AgeChecker age_checker_{world_};
+  PolicyChecker policy_checker_{world_, age_checker_};
   SimulatedArchive archive_;
   SimulatedWebhook webhook_;
   PeerNetwork peer_network_;

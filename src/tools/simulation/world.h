@@ -24,6 +24,9 @@ class World final : private emulator::PacketReceiver {
 
   Scheduler& get_scheduler() { return scheduler_; }
   [[nodiscard]] TimePoint get_time() const { return scheduler_.get_time(); }
+  // Includes the skipped time, which passes only for wall clocks and oscillators.
+  [[nodiscard]] TimePoint get_calendar_time() const { return get_time() + skipped_time_; }
+  void skip_time(Duration duration) { skipped_time_ += duration; }
   // The seed of a new, independent generator.
   std::uint64_t draw_seed() { return random_.draw_u64(); }
   FileLibrary& get_files() { return files_; }
@@ -55,6 +58,7 @@ class World final : private emulator::PacketReceiver {
   void dispatch_to_server(std::size_t path_index, Bytes packet);
 
   Scheduler scheduler_;
+  Duration skipped_time_{};
   SeededRandom random_;
   FileLibrary files_;
   history::History history_;

@@ -43,7 +43,7 @@ struct OpenRequest {
   // Asks for OpenedReply::outranking_epoch. With an expected_size of 0, that reply also follows the
   // commit of the attempt.
   bool checks_order = false;
-  std::int64_t recording_start_ns = 0;  // See estimate_recording_start().
+  std::int64_t recording_start_ns = 0;  // 0 if unknown.
   upload::Labels labels;
 };
 

@@ -2,8 +2,6 @@
 
 #include <algorithm>
 
-#include "upload/protocol/recording.h"
-
 namespace haul::upload {
 namespace {
 
@@ -25,16 +23,15 @@ Expected<> ServerUpload::handle_open(const std::string& truck, const Open& open,
   if (std::exchange(is_epoch_reservation_, false)) {
     expected_size_ = open.expected_size;
     may_skip_prefix_ = !open.sends_unchecked_data;
-    open_request_ = std::make_unique<ingest::OpenRequest>(ingest::OpenRequest{
-        .key = {truck, open.name, open.upload_id},
-        .priority = open.priority,
-        .expected_size = open.expected_size,
-        .modification_time_ns = open.modification_time_ns,
-        .known_committed_offset = open.known_committed_offset,
-        .checks_order = open.checks_order,
-        .recording_start_ns =
-            estimate_recording_start(open.recording_start_ns, open.modification_time_ns),
-        .labels = open.labels});
+    open_request_ = std::make_unique<ingest::OpenRequest>(
+        ingest::OpenRequest{.key = {truck, open.name, open.upload_id},
+                            .priority = open.priority,
+                            .expected_size = open.expected_size,
+                            .modification_time_ns = open.modification_time_ns,
+                            .known_committed_offset = open.known_committed_offset,
+                            .checks_order = open.checks_order,
+                            .recording_start_ns = open.recording_start_ns,
+                            .labels = open.labels});
     is_reserving_ = open.should_reserve && !open.ordinal.is_assigned();
     if (is_reserving_)
       requests.emplace_back(ingest::ReserveRequest{truck, open.name, 0, open.upload_id});

@@ -141,6 +141,7 @@ class Context {
   std::map<PartitionIndex, std::set<ServerId>> offering_servers;
   std::optional<Error> cluster_mismatch;  // The source of maps names another cluster.
   RecoveryState recovery{config.may_be_restored};
+  std::set<std::uint64_t> running_ballots;  // Of the deletions that this process drives.
   NodeCounters counters;
   TimePoint next_loss_log_time;
 

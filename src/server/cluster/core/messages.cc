@@ -59,7 +59,7 @@ Incarnation find_incarnation(const std::vector<KnownIncarnation>& known, ServerI
 
 std::size_t estimate_size(const VersionKey& key, const UploadState& state) {
   std::size_t size =
-      kEntrySize + key.truck.size() + key.name.size() +
+      kEntrySize + key.truck.size() + key.name.size() + state.policy.content.size() +
       32 * (state.completions.size() + state.synced_prefixes.size() + state.former_holders.size());
   for (const storage::ExportRecord& object : state.exports) {
     size += kEntrySize + object.key.size() + object.tag.size();

@@ -1,5 +1,4 @@
-// An operator's `remove`: commits tombstones, and then has the archive delete the objects. If the
-// archive may refuse that for a lock, an intent and the deletion precede the tombstone.
+// Selects the versions of one name for delete_versions(), after a fence if there are conditions.
 #pragma once
 
 #include "server/catalog/catalog.h"
@@ -7,7 +6,8 @@
 
 namespace haul::cluster {
 
+// `rules_revision` is as in storage::RemovalOrder.
 void run_removal(Context& context, catalog::RemoveQuery query,
-                 Callback<catalog::RemoveResult> callback);
+                 Callback<catalog::RemoveResult> callback, std::uint64_t rules_revision = 0);
 
 }  // namespace haul::cluster

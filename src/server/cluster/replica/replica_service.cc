@@ -85,12 +85,14 @@ void ReplicaService::handle_request(const Requester& requester, const ListReques
     if (catch_up_state_.is_current(partition)) reply.current_partitions.push_back(partition);
   }
   auto send_page = [this, requester, name_prefix = request.name_prefix,
+                    lists_policy = request.truck == storage::kPolicyTruck,
                     reply = std::move(reply)](Expected<storage::ScanPage> page) mutable {
     if (!page) return context_.send_reply(requester, ListReply{});
     limit_page_size(*page);
     reply.copies.reserve(page->records.size());
     for (const UploadRecord& record : page->records) {
-      if (!storage::is_reservation_key(record.key) && record.key.name.starts_with(name_prefix) &&
+      if ((lists_policy || !storage::is_reservation_key(record.key)) &&
+          record.key.name.starts_with(name_prefix) &&
           std::ranges::binary_search(reply.current_partitions,
                                      context_.placement->get_partition(record.key.truck))) {
         reply.copies.push_back({record.key, copies_.describe_copy(record),

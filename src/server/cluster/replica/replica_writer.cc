@@ -5,6 +5,7 @@
 
 #include "base/prefetch.h"
 #include "server/storage/upload_table.h"
+#include "upload/protocol/recording.h"
 
 namespace haul::cluster {
 namespace {
@@ -103,10 +104,14 @@ ReplicaWriter::ReplicaWriter(Services& services, ServerId entry_server, Operatio
                      .expected_size = opening.expected_size,
                      .expected_sha256 = opening.expected_sha256,
                      .modification_time_ns = opening.modification_time_ns,
-                     .recording_start_ns = opening.recording_start_ns,
+                     .recording_start_ns = upload::estimate_recording_start(
+                         opening.recording_start_ns, opening.modification_time_ns),
                      .declared_labels = declare_labels(opening)},
       checks_order_(opening.checks_order),
-      record_{opening.key} {}
+      record_{opening.key} {
+  attempt_state_.is_start_estimated =
+      attempt_state_.recording_start_ns != opening.recording_start_ns;
+}
 
 void ReplicaWriter::load_record() {
   context_.store.find_record(get_key(), bind_callback([this](const Expected<UploadRecord>& record) {

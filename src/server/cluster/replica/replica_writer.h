@@ -69,7 +69,7 @@ class ReplicaWriter : public std::enable_shared_from_this<ReplicaWriter> {
   const ServerId entry_server_;
   const OperationId operation_id_;
   const PartitionIndex partition_;
-  const UploadState attempt_state_;
+  UploadState attempt_state_;
   const bool checks_order_;
 
   storage::UploadRecord record_;

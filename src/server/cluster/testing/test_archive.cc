@@ -45,8 +45,22 @@ void TestArchive::read_object(upload::VersionKey key, storage::ExportRecord obje
   }));
 }
 
+void TestArchive::write_state(
+    catalog::Version version,
+    storage::Callback<std::optional<storage::ManifestReference>> callback) {
+  if (const Expected<> available = check_availability(); !available) {
+    return callback(make_unexpected(available.error()));
+  }
+  coordinator_.commit_state(version.key, version.state, [callback](const Expected<>& result) {
+    callback(result.map([] { return std::optional<storage::ManifestReference>(); }));
+  });
+}
+
 void TestArchive::delete_objects(upload::VersionKey key,
                                  Callback<std::vector<std::string>> callback) {
+  if (content_.fails_deletions) {
+    return callback(make_error(ErrorCause::kUnavailable, "the archive deletes nothing"));
+  }
   callback(check_availability().map([&] {
     std::erase_if(content_.objects,
                   [&](const auto& object) { return object.first.starts_with(key.name + "@"); });

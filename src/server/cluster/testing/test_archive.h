@@ -11,6 +11,7 @@ struct TestArchiveContent {
   bool is_down = false;
   ErrorCause failure_cause = ErrorCause::kUnavailable;  // While it is down.
   bool is_eviction_enabled = true;
+  bool fails_deletions = false;
   bool stalls_checks = false;
   std::vector<std::pair<catalog::ProgressObserver, storage::Callback<>>> stalled_checks;
   std::size_t max_read_size = SIZE_MAX;
@@ -39,8 +40,10 @@ class TestArchive final : public catalog::Archive {
                    storage::Callback<catalog::LockReport> callback) override {
     callback(catalog::LockReport{});
   }
-  void apply_intent(catalog::Version /*version*/,
-                    storage::Callback<storage::UploadState> callback) override {
+  void write_state(catalog::Version version,
+                   storage::Callback<std::optional<storage::ManifestReference>> callback) override;
+  void delete_lockable_objects(catalog::Version /*version*/,
+                               storage::Callback<catalog::ObjectDeletion> callback) override {
     callback(make_error(ErrorCause::kFailed, "this archive has no locks"));
   }
   void delete_objects(upload::VersionKey key,

@@ -70,6 +70,10 @@ struct WebhookConfig {
   Secret bearer_token;  // Optional.
   std::filesystem::path ca_file;
   Duration timeout = 60s;
+  // Also reports each deletion, so that a consumer can drop its own copies. Off because a receiver
+  // that was written for release 0.2 takes every event for a completion. Turn it on once the
+  // receiver checks the field `event`; see journal/retention.md.
+  bool sends_removed_events = false;
 
   bool operator==(const WebhookConfig&) const = default;
 };

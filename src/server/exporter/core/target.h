@@ -100,7 +100,7 @@ class Target {
   // exist, and fails with ErrorCause::kPermissionDenied if it is locked, which leaves it readable.
   virtual void delete_object(std::string key, Callback<> callback) = 0;
   [[nodiscard]] virtual bool may_have_locks() const { return false; }
-  // Of all versions of the object. An empty `key` asks only whether the status is kUnsupported.
+  // Of all versions of the object. An empty `key` asks for the status of a new object.
   // Without may_have_locks(), it answers inside the call.
   virtual void check_lock(const std::string& /*key*/,
                           const Callback<catalog::LockStatus>& callback) {

@@ -42,6 +42,14 @@ bool was_only_resumed(const UploadState& state, const ArchiveFindings& findings)
   return generations.size() == ended_generation;
 }
 
+// An attempt that began before a tombstone without an intent may rely on the covered objects.
+bool may_delete_objects(const UploadState& state, const storage::Attempt& owner) {
+  const storage::RemovalOrder& order = state.removal_intent.accepted;
+  return state.is_removed() ||
+         (order.verdict == storage::RemovalVerdict::kDelete && owner <= order.attempt &&
+          state.is_covered(order.attempt) && !has_migrated_attempt(state));
+}
+
 // An unrecorded object under the content key may belong to any version, and a tombstone from
 // format 1 has no export record.
 void plan_content_key(const std::string& key, const CommittedVersion& committed, bool is_kept,
@@ -110,9 +118,11 @@ bool is_undeleted(const UploadState& state, const ExportRecord& object) {
 
 bool needs_purge(const UploadState& state) {
   // An exporter that was overtaken by the removal records its object after the first purge.
-  const auto is_left = [&](const ExportRecord& object) { return is_undeleted(state, object); };
+  const auto is_left = [&](const ExportRecord& object) {
+    return is_undeleted(state, object) && may_delete_objects(state, object.attempt);
+  };
   return state.purged_attempt < state.removed_attempt ||
-         (state.is_removed() && std::ranges::any_of(state.exports, is_left));
+         std::ranges::any_of(state.exports, is_left);
 }
 
 bool may_get_late_object(const UploadState& state) {
@@ -182,7 +192,7 @@ DeletionPlan plan_deletion(const KeyLayout& layout, const CommittedVersion& comm
                            const ArchiveFindings& findings) {
   const auto& [key, state] = committed.version;
   DeletionPlan plan;
-  if (!state.is_removed()) return plan;
+  if (!may_delete_objects(state, {})) return plan;
   // In format 1, clusters shared their keys.
   const bool shares_keys = findings.is_shared && layout.is_owner && has_migrated_attempt(state);
   const auto add_key = [&](const std::string& object_key, bool is_kept) {
@@ -193,6 +203,7 @@ DeletionPlan plan_deletion(const KeyLayout& layout, const CommittedVersion& comm
       was_only_resumed(state, findings) ? storage::Attempt{} : state.kept_attempt;
   const bool keeps_unrecorded = shares_keys || kept_attempt.is_set();
   for (const ExportRecord& object : state.exports) {
+    if (!may_delete_objects(state, object.attempt)) continue;
     const bool is_kept = object.attempt <= kept_attempt || shares_keys;
     add_key(object.key, is_kept);
     // In format 1, prefixes with equal bytes shared their checksum list.
@@ -208,11 +219,18 @@ DeletionPlan plan_deletion(const KeyLayout& layout, const CommittedVersion& comm
   plan.deleted_keys.insert(findings.intent_keys.begin(), findings.intent_keys.end());
   if (state.seal) {
     for (const storage::Completion& completion : state.completions) {
+      if (!may_delete_objects(state, completion.attempt)) continue;
       add_key(layout.make_attempt_key(key, state.seal->sha256, completion.attempt.ordinal),
               completion.attempt <= state.kept_attempt);
     }
     plan_content_key(layout.make_content_key(key, state.seal->sha256), committed, keeps_unrecorded,
                      plan);
+  }
+  // An attempt that an earlier intent did not precede may have become the owner of any such key.
+  for (const ExportRecord& object : state.exports) {
+    if (may_delete_objects(state, object.attempt)) continue;
+    plan.deleted_keys.erase(object.key);
+    plan.kept_keys.erase(object.key);
   }
   if (state.expected_sha256 && has_migrated_attempt(state) && layout.is_owner) {
     const std::string old_key = make_format1_content_key(key, *state.expected_sha256);

@@ -41,8 +41,8 @@ bool is_undeleted(const storage::UploadState& state, const storage::ExportRecord
 bool needs_purge(const storage::UploadState& state);
 // The version was removed before its export had finished, so a write may still arrive.
 bool may_get_late_object(const storage::UploadState& state);
-// A removed object that no purge deletes, since a later, incomplete attempt may have begun before
-// the tombstone and may rely on it. Null if there is none.
+// A removed object that remains beside a later, incomplete attempt, which may have begun before a
+// tombstone of release 0.2 and rely on it. Null if there is none.
 const storage::ExportRecord* find_retained_object(const storage::UploadState& state);
 // A live sibling has exported to that key before it knew the version, which other hosts had saved.
 bool is_key_reused(const CommittedVersion& committed, const std::string& object_key);
@@ -71,7 +71,7 @@ struct DeletionPlan {
   std::set<std::string> kept_keys;  // Some may never have been written.
 };
 
-// Empty unless the version is removed.
+// Of the objects that the tombstone covers, and that no later attempt may rely on.
 DeletionPlan plan_deletion(const KeyLayout& layout, const CommittedVersion& committed,
                            const ArchiveFindings& findings);
 

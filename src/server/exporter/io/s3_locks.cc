@@ -4,6 +4,7 @@
 
 #include <algorithm>
 #include <deque>
+#include <pugixml.hpp>
 
 #include "server/exporter/core/operation.h"
 #include "server/exporter/io/s3_versions.h"
@@ -27,6 +28,13 @@ bool is_retained(const HttpResponse& response) {
   return absl::ParseTime(absl::RFC3339_full, find_xml_value(response.body, "RetainUntilDate"), &end,
                          nullptr) &&
          end > now + absl::Seconds(1);
+}
+
+// Of a response to GetObjectLockConfiguration.
+bool has_default_retention(const HttpResponse& response) {
+  pugi::xml_document document;
+  document.load_buffer(response.body.data(), response.body.size());
+  return !document.document_element().child("Rule").child("DefaultRetention").empty();
 }
 
 // Of a response to GetObjectRetention or GetObjectLegalHold.
@@ -66,12 +74,14 @@ class S3LockReader::Check final : public Operation<LockStatus> {
     }
     if (response->status == 400 || response->status == kForbidden) return check_versioning();
     reader_.lacks_locks_ = find_xml_value(response->body, "ObjectLockEnabled") != "Enabled";
-    reader_.lacks_locks_ ? finish(LockStatus::kUnsupported) : list_versions();
+    if (reader_.lacks_locks_) return finish(LockStatus::kUnsupported);
+    if (!key_.empty()) return list_versions();
+    finish(has_default_retention(*response) ? LockStatus::kLocked : LockStatus::kUnlocked);
   }
 
   void check_versioning() {
     if (key_.empty())
-      return finish(reader_.lacks_locks_ ? LockStatus::kUnsupported : LockStatus::kUnlocked);
+      return finish(reader_.lacks_locks_ ? LockStatus::kUnsupported : LockStatus::kUnknown);
     reader_.client_.send_request(make_version_probe(key_),
                                  bind_success_step([this](const HttpResponse& response) {
                                    if (!response.is_success() || reports_versioning(response))
@@ -81,7 +91,6 @@ class S3LockReader::Check final : public Operation<LockStatus> {
   }
 
   void list_versions() {
-    if (key_.empty()) return finish(status_);
     list_object_versions(reader_.client_, key_,
                          bind_step([this](const Expected<VersionList>& list) {
                            if (!list && list.error().is_temporary())

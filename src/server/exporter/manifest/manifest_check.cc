@@ -15,6 +15,7 @@ namespace {
 bool restores_state(const storage::UploadState& entry, const storage::UploadState& state) {
   return entry.archived_attempt >= state.archived_attempt &&
          entry.removed_attempt >= state.purged_attempt &&
+         entry.policy.revision >= state.policy.revision &&
          std::ranges::all_of(state.exports, [&](const storage::ExportRecord& object) {
            const storage::ExportRecord* archived = find_export_record(entry, object.key);
            return archived != nullptr && archived->attempt >= object.attempt;

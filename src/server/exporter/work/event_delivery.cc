@@ -1,5 +1,7 @@
 #include "server/exporter/work/event_delivery.h"
 
+#include <algorithm>
+
 #include "server/exporter/core/operation.h"
 #include "server/exporter/work/version_description.h"
 
@@ -34,7 +36,7 @@ class EventDelivery final : public Operation<> {
            !is_event_ready(context_, state, state.completions[index])) {
       ++index;
     }
-    if (index == state.completions.size()) return commit_deliveries();
+    if (index == state.completions.size()) return send_removal_event();
     context_.event_sender->send_event(
         make_completion_event(version_, state.completions[index]),
         bind_step([this, index](const Expected<>& result) { handle_response(index, result); }));
@@ -49,6 +51,21 @@ class EventDelivery final : public Operation<> {
       if (result.error().cause == ErrorCause::kTimeout) return commit_deliveries();
     }
     send_event(index + 1);
+  }
+
+  // It follows the events of the completions that it removes.
+  void send_removal_event() {
+    if (!result_ || !is_removal_event_ready(context_, version_.state)) return commit_deliveries();
+    context_.event_sender->send_event(make_removal_event(version_),
+                                      bind_step([this](const Expected<>& result) {
+                                        result_ = result;
+                                        if (!result) return commit_deliveries();
+                                        ++context_.statistics.webhook_event_count;
+                                        storage::UploadState& state = version_.state;
+                                        state.notified_removal = state.removed_attempt;
+                                        has_delivered_ = true;
+                                        commit_deliveries();
+                                      }));
   }
 
   void commit_deliveries() {
@@ -78,6 +95,20 @@ bool is_event_ready(const Context& context, const storage::UploadState& state,
   return !completion.is_notified && state.seal &&
          (!context.target || completion.attempt <= state.archived_attempt ||
           state.is_covered(completion.attempt));
+}
+
+bool needs_removal_event(const Context& context, const storage::UploadState& state) {
+  return context.config.webhook && context.config.webhook->sends_removed_events && state.seal &&
+         state.removal_intent.attempt.is_set() &&
+         std::ranges::any_of(state.completions, [&](const storage::Completion& completion) {
+           return completion.attempt > state.notified_removal &&
+                  state.is_covered(completion.attempt);
+         });
+}
+
+bool is_removal_event_ready(const Context& context, const storage::UploadState& state) {
+  return needs_removal_event(context, state) &&
+         (!context.target || state.purged_attempt >= state.removed_attempt);
 }
 
 void deliver_events(Context& context, ManifestWriter& manifests, upload::VersionKey key,

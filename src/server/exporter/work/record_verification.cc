@@ -1,5 +1,7 @@
 #include "server/exporter/work/record_verification.h"
 
+#include <spdlog/spdlog.h>
+
 #include <algorithm>
 
 #include "server/exporter/core/operation.h"
@@ -123,6 +125,12 @@ class RecordVerification final : public Operation<VerificationResult> {
                                     }));
     }
     purge_version(context_, manifests_, key_, state.seal, bind_step([this](const auto& result) {
+                    // A locked object of a removed version is surplus, not missing.
+                    if (!result && result.error().cause == ErrorCause::kPermissionDenied) {
+                      spdlog::warn("{} is removed, but keeps an object: {}",
+                                   storage::describe_upload(key_), result.error().message);
+                      return check_entry();
+                    }
                     if (record_outcome(get_outcome(result))) check_entry();
                   }));
   }
@@ -170,7 +178,7 @@ class RecordVerification final : public Operation<VerificationResult> {
 }  // namespace
 
 bool is_in_archive(const storage::UploadState& state) {
-  return !state.exports.empty() || state.removed_attempt.is_set();
+  return !state.exports.empty() || state.removed_attempt.is_set() || state.policy.revision > 0;
 }
 
 std::vector<ExportRecord> list_needed_objects(const storage::UploadState& state) {

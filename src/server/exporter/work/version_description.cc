@@ -109,6 +109,28 @@ CompletionEvent make_completion_event(const catalog::Version& version,
   return {id, dump_json(event)};
 }
 
+CompletionEvent make_removal_event(const catalog::Version& version) {
+  const auto& [key, state] = version;
+  storage::Attempt attempt;
+  for (const storage::Completion& completion : state.completions) {
+    if (state.is_covered(completion.attempt)) attempt = completion.attempt;
+  }
+  const std::string id = make_event_id(version, attempt) + "-removed";
+  const Json event = {
+      {"id", id},
+      {"event", "removed"},
+      {"truck", key.truck},
+      {"name", key.name},
+      {"name_hex", to_hex(to_bytes(key.name))},
+      {"upload_id", to_hex(key.upload_id)},
+      {"size", state.seal->size},
+      {"sha256", to_hex(state.seal->sha256)},
+      {"completion_sequence", attempt.ordinal.value},
+      {"cause", state.removal_intent.accepted.rules_revision > 0 ? "retention" : "operator"},
+      {"kept_exported", attempt <= state.kept_attempt}};
+  return {id, dump_json(event)};
+}
+
 ObjectHeader make_object_header(const catalog::Version& version,
                                 const storage::ExportRecord& object) {
   const auto& [key, state] = version;

@@ -10,6 +10,9 @@ namespace haul::exporter {
 CompletionEvent make_completion_event(const catalog::Version& version,
                                       const storage::Completion& completion);
 
+// Precondition: needs_removal_event().
+CompletionEvent make_removal_event(const catalog::Version& version);
+
 ObjectHeader make_object_header(const catalog::Version& version,
                                 const storage::ExportRecord& object);
 

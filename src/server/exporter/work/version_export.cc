@@ -99,7 +99,21 @@ class VersionExport final : public Operation<> {
     const std::string name = object.key.substr(layout_.make_partial_prefix(version_).size());
     store_metadata(context_, layout_.make_intent_directory(version_) + name,
                    Payload::create({'\n'}),
-                   bind_success_step([this, object] { write_object(object); }));
+                   bind_success_step([this, object] { check_removal(object); }));
+  }
+
+  // A removal commits its intent and then lists these, so one of the two sees the other.
+  void check_removal(const storage::ExportRecord& object) {
+    if (!context_.target->may_have_locks()) return write_object(object);
+    read_committed_version(
+        context_.coordinator, record_.key, version_.state.seal,
+        bind_success_step([this, object](const CommittedVersion& committed) {
+          if (committed.version.state.removal_intent == version_.state.removal_intent) {
+            return write_object(object);
+          }
+          version_ = committed.version;
+          merge_local_state();
+        }));
   }
 
   void write_object(storage::ExportRecord object) {

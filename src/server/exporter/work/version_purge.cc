@@ -193,7 +193,8 @@ class VersionPurge final : public Operation<std::vector<std::string>> {
 
   void report_result() {
     if (failure_) return finish(make_unexpected(*failure_));
-    if (const storage::ExportRecord* object = find_retained_object(get_state())) {
+    const storage::UploadState state = storage::merge_states(get_state(), changes_);
+    if (const storage::ExportRecord* object = find_retained_object(state)) {
       return finish(make_error(ErrorCause::kUnavailable,
                                "object {} remains, since the file is being sent again; repeat the "
                                "removal",

@@ -271,6 +271,18 @@ TEST_F(PurgeTest, NamesTheObjectThatALaterAttemptRetains) {
   EXPECT_THAT(list_data_keys(), IsEmpty());
 }
 
+TEST_F(PurgeTest, DeletesTheObjectOfAnAgreedRemovalBesideALaterAttempt) {
+  TestFile file = export_file(make_test_file("log", 100));
+  const storage::RemovalOrder order{1, storage::RemovalVerdict::kDelete, file.attempt};
+  file.attempt.ordinal = {2};
+  storage::UploadState state = file.make_open_state();
+  state.removal_intent = {order.attempt, order, order};
+  ASSERT_TRUE(harness_->merge_state(file.key, merge_states(state, state.make_tombstone(order))));
+  EXPECT_TRUE(harness_->wait_for_result<std::vector<std::string>>(
+      std::bind_front(&Exporter::delete_objects, exporter_.get(), file.key)));
+  EXPECT_THAT(list_data_keys(), IsEmpty());
+}
+
 TEST_F(PurgeTest, DeletesAnEvictedObjectAfterTheArchiveHasMovedToAPlainDirectory) {
   const TestFile file = export_file(make_test_file("log", 100));
   select_fault_ = [](RequestKind kind, const std::string&) {

@@ -3,7 +3,7 @@
 #include "server/exporter/core/operation.h"
 #include "server/exporter/core/version_rules.h"
 #include "server/exporter/work/event_delivery.h"
-#include "server/exporter/work/removal_intent.h"
+#include "server/exporter/work/object_check.h"
 #include "server/exporter/work/version_export.h"
 #include "server/exporter/work/version_purge.h"
 
@@ -23,8 +23,6 @@ constexpr std::size_t kEventSlotCount = 32;
 constexpr std::uint64_t kAssumedBytesPerSecond = 16 * kMebibyte;
 // The server that commits a tombstone purges it itself.
 constexpr Duration kPurgeDelay = 1s;
-// For each rank. The version is unavailable meanwhile, so it is far below the delay of an export.
-constexpr Duration kIntentDelay = 3s;
 // A request cannot be recalled, so a purge is repeated for this long if a write may be in progress.
 constexpr Duration kLateWritePeriod = 5min;
 constexpr Duration kCatchUpPollInterval = 1s;
@@ -70,9 +68,11 @@ std::optional<Work> WorkPlanner::find_export_work(const storage::UploadRecord& r
     write_end_times_.set_value(hash_key(record.key), start_time_);
   }
   std::optional<Work> work = plan_export(record);
+  if (!work) work = plan_delete_check(record);
   const bool has_events =
       context_.event_sender != nullptr &&
-      !std::ranges::all_of(record.state.completions, &storage::Completion::is_notified);
+      (!std::ranges::all_of(record.state.completions, &storage::Completion::is_notified) ||
+       needs_removal_event(context_, record.state));
   if (!work && !has_events) context_.store.mark_processed(record, [](const Expected<>&) {});
   return work;
 }
@@ -80,11 +80,8 @@ std::optional<Work> WorkPlanner::find_export_work(const storage::UploadRecord& r
 std::optional<Work> WorkPlanner::plan_export(const storage::UploadRecord& record) const {
   const storage::UploadState& state = record.state;
   const std::string& truck = record.key.truck;
-  if (state.has_pending_intent()) {
-    const std::optional<std::size_t> rank = context_.coordinator.get_replica_rank(truck);
-    return rank ? Work{.delay = (*rank + 1) * kIntentDelay}
-                : Work{.postponement = kCatchUpPollInterval};
-  }
+  // The record stays unprocessed, which is how the coordinator finds it after a restart.
+  if (state.has_pending_intent()) return Work{.postponement = kMaxIdleWait};
   const std::int64_t age_seconds = context_.store.get_unix_seconds() - record.update_unix_seconds;
   const bool is_recent = std::abs(age_seconds) < kLateWritePeriod / 1s;
   // The state cannot show such a write if another replica's export has overtaken it.
@@ -143,7 +140,15 @@ std::optional<Work> WorkPlanner::plan_export(const storage::UploadRecord& record
 }
 
 void WorkPlanner::run_export_work(const storage::UploadRecord& record, Callback<> callback) {
-  if (record.state.has_pending_intent()) return continue_removal(record, std::move(callback));
+  if (const storage::ExportRecord* object = record.state.find_object_with_pending_delete();
+      object != nullptr && !plan_export(record)) {
+    return check_recorded_object(
+        context_, record.key, *object, CheckDepth::kTag,
+        [callback = std::move(callback)](const Expected<storage::ExportRecord>& current) {
+          callback(current || current.error().cause == ErrorCause::kDamaged ? Expected<>()
+                                                                            : get_outcome(current));
+        });
+  }
   if (!needs_purge(record.state) && !record.state.is_removed()) {
     return run_export(record, std::move(callback));
   }
@@ -152,16 +157,14 @@ void WorkPlanner::run_export_work(const storage::UploadRecord& record, Callback<
       [callback = std::move(callback)](const auto& result) { callback(get_outcome(result)); });
 }
 
-// The server that committed the intent may have crashed, or the archive may have been down.
-void WorkPlanner::continue_removal(const storage::UploadRecord& record, Callback<> callback) {
-  auto commit_tombstone = [this, record, callback = std::move(callback)](
-                              const Expected<storage::UploadState>& tombstone) {
-    if (!tombstone) return callback(make_unexpected(tombstone.error()));
-    context_.coordinator.commit_state(record.key, storage::merge_states(record.state, *tombstone),
-                                      callback);
-  };
-  apply_removal_intent(context_, manifests_, {record.key, record.state},
-                       context_.defer_callback(std::move(commit_tombstone)));
+// If the DELETE takes effect after all, the committed loss resumes the removal.
+std::optional<Work> WorkPlanner::plan_delete_check(const storage::UploadRecord& record) {
+  if (record.state.find_object_with_pending_delete() == nullptr) return std::nullopt;
+  const std::uint64_t ballot = record.state.removal_intent.accepted.ballot;
+  const TimePoint now = context_.jobs.get_time();
+  const TimePoint refusal_time = refusal_times_.find_value(ballot).value_or(now);
+  refusal_times_.set_value(ballot, refusal_time);
+  return now - refusal_time < kLateWritePeriod ? std::optional(Work{}) : std::nullopt;
 }
 
 // A write precedes every purge if each request was answered, and a quorum then has no tombstone.
@@ -200,7 +203,8 @@ std::optional<Work> WorkPlanner::find_event_work(const storage::UploadRecord& re
     return add_replica_delay({.start_unix_seconds = get_completion_seconds(record, completion)},
                              record.key.truck, 0);
   }
-  return std::nullopt;
+  if (!is_removal_event_ready(context_, record.state)) return std::nullopt;
+  return add_replica_delay({}, record.key.truck, 0);
 }
 
 // A server that is not a current replica may have missed a tombstone, so it does nothing.

@@ -24,7 +24,7 @@ class WorkPlanner {
   [[nodiscard]] std::optional<Work> plan_export(const storage::UploadRecord& record) const;
   [[nodiscard]] std::optional<Work> find_event_work(const storage::UploadRecord& record) const;
   void run_export_work(const storage::UploadRecord& record, Callback<> callback);
-  void continue_removal(const storage::UploadRecord& record, Callback<> callback);
+  std::optional<Work> plan_delete_check(const storage::UploadRecord& record);
   void run_export(const storage::UploadRecord& record, Callback<> callback);
   // A write of this server, or of its previous process, may reach the target after a purge.
   [[nodiscard]] bool has_recent_write(const upload::VersionKey& key) const;
@@ -40,6 +40,7 @@ class WorkPlanner {
   std::int64_t max_inherited_unix_seconds_ =
       context_.store.get_unix_seconds() - (context_.archive.is_location_current() ? 0 : 1);
   RecentTable<TimePoint> write_end_times_;
+  RecentTable<TimePoint> refusal_times_;  // By ballot: when this process first saw the refusal.
 };
 
 }  // namespace haul::exporter

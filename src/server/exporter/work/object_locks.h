@@ -1,7 +1,7 @@
 // The part of a removal that the archive may refuse for a lock. See models/intent.m.
 #pragma once
 
-#include "server/exporter/manifest/manifest_writer.h"
+#include "server/exporter/core/context.h"
 
 namespace haul::exporter {
 
@@ -9,8 +9,8 @@ namespace haul::exporter {
 void check_version_locks(Context& context, const catalog::Version& version,
                          Callback<catalog::LockReport> callback);
 
-// As catalog::Archive::apply_intent(). It may be repeated at any time, on any server.
-void apply_removal_intent(Context& context, ManifestWriter& manifests, catalog::Version version,
-                          Callback<storage::UploadState> callback);
+// As catalog::Archive::delete_lockable_objects(). It may be repeated at any time, on any server.
+void delete_lockable_objects(Context& context, catalog::Version version,
+                             Callback<catalog::ObjectDeletion> callback);
 
 }  // namespace haul::exporter

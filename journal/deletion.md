@@ -1,0 +1,62 @@
+# One agreed deletion, and holds
+
+## The problem
+
+A hold must stop `remove`, `erase` and retention on every server, also during a deletion, after a takeover and across a restore of all disks.
+[The models](holds-and-segments.md) had refuted the draft: every deletion needs an intent, and DELETE or CANCEL must be one agreed decision.
+They left two mechanisms for that, a conditional PUT with an archive and Paxos without one. Four wrong answers were open on the same path.
+
+## The decision
+
+| Option | Result |
+|---|---|
+| A conditional PUT per decision, and Paxos without an archive | Two protocols. A PUT per version costs $15 for each million, and a PUT per batch needs an index from versions to batches |
+| Paxos in the index alone | `ARCHIVE_ACCEPT` and `ARCHIVE_PREPARE` in `decision.m`: an executor survives the restore that loses its decision |
+| Skip the first phase for the first ballot | On paper: a takeover must adopt a DELETE whose executor would have read the hold, after `hold add` has succeeded |
+| One Paxos instance per removal | A higher instance hides a lower one whose executor is paused after DELETE |
+| **Ballots that only rise, on the version's record, with each write in a manifest first** | Chosen |
+
+"PUT, commit, then read from replicas that have read the archive" is a register that survives restores, so Paxos on it does too. The same
+code runs without an archive, and manifests already batch. The acceptor is a maximum: a proposer writes, reads, and gives up if it finds a higher
+ballot, so replicas needed no new message. A preempted proposer waits for the result, and takeovers double their delay.
+`decision.m` holds in 9,162 states, also with three executors or two restores, and catches nine broken variants.
+
+The cost is two more commits and manifest entries per version. A batch shares its reads: one page of the list per phase, and one read of the holds.
+
+A wrong guess: `hold add` could accept a CANCEL that it reads on a quorum. A higher ballot may meanwhile adopt a DELETE that only the third replica has,
+so the executor records `cancelled_ballot` once the CANCEL is chosen, and the command waits for that or for the tombstone.
+
+## Where holds live
+
+| Option | Result |
+|---|---|
+| Fleet documents | They are not in the archive, and the simulation's cluster does not run them |
+| Objects of their own | A second check after each restore, and a second replication without an archive |
+| Records of each truck | Local to its replicas, but `hold list` would scan the fleet |
+| **Records of one reserved truck name** | Catch-up, handoffs, manifests, rebuilds, the scrub and `archive verify` carry them unchanged. Every deletion needs that partition, and fails safely without it |
+
+A write reserves its revision first. Otherwise the manifest of a failed `retention set`, which no replica has, could tie with the next successful one and win at a rebuild.
+
+The system test found that servers stored an estimate for an unknown start, 15 minutes before the end, so a hold with `--until` missed a longer
+recording. The record now says that its start is estimated.
+
+## The four wrong answers
+
+| Before | Now |
+|---|---|
+| Under a default retention, an export arrived after a successful `remove` and stayed | A completion is committed before its export reads the record, so the executor sees it. Without an object it asks what a new object's lock would be, and refuses if that is locked. Without the permission it deletes a probe object instead: waiting for the export kept a version with a damaged only copy for ever (retention seed 61). A prefix has a marker object, which the same retention locks; its export now reads the record after writing that |
+| A DELETE of a crashed server took effect after a cancellation, and the version stayed listed as lost | A later attempt can no longer cancel a decided DELETE. After a refusal for a lock, the verdict records whether a reply was lost. Only then does the loss of the object resume the removal, and the replicas poll for it for five minutes. The simulated archive had suppressed this case, and no longer does |
+| [An object stayed beside an abandoned attempt](bugs/audit_reports_object_of_failed_removal.md) | The purge deletes it |
+| [The verification counted a locked surplus object](bugs/locked_removal_fails_verification.md) | A warning |
+
+Resuming on every loss after a refusal was the first idea. It would delete an altered object that an operator could still restore from its noncurrent version.
+
+## What it costs, and what remains
+
+- While the archive is down, an exported version stays listed until the replicas can decide; 0.2.1 hid it at once. `ObjectOfARemovedAttemptIsNoCopy` used that to
+  get a tombstone without a purge, and now fails the purge directly. `TombstoneCoversOnlyTheAttemptsThatItSaw` now drops only the tombstone's messages.
+- A version without a manifest is decided in the index alone, so that an outage does not keep the disks full, and so is any version while the archive is full. An executor
+  that is paused across a restore of all replicas could then still commit its tombstone.
+- A DELETE whose reply was lost can outlast a lock and then a new hold. No protocol can recall it.
+- A hold matches the times of the latest save. Sending the same bytes again with an earlier modification time can move a version out of a range.
+- `hold add` lists the truck's matching versions within one request.

@@ -1,0 +1,90 @@
+#include "server/catalog/policy.h"
+
+#include <algorithm>
+#include <set>
+
+#include "base/tagged_codec.h"
+#include "base/text.h"
+
+namespace haul::catalog {
+namespace {
+
+struct StoredRule {
+  std::string pattern;
+  std::uint64_t max_age_ms = 0;
+  HAUL_FIELDS(pattern, max_age_ms)
+};
+
+struct StoredRules {
+  std::vector<StoredRule> rules;
+  std::string operator_name;
+  std::int64_t unix_seconds = 0;
+  HAUL_FIELDS(rules, operator_name, unix_seconds)
+};
+
+}  // namespace
+
+bool Hold::covers_version(const CatalogEntry& entry) const {
+  if (entry.key.truck != truck || !entry.key.name.starts_with(name_prefix)) return false;
+  const std::int64_t end_ns = entry.modification_time_ns;
+  const bool has_end = end_ns != 0 && (entry.is_complete() || entry.is_removed);
+  return !(since_ns && has_end && end_ns < *since_ns) &&
+         !(until_ns && entry.has_known_start() && entry.recording_start_ns > *until_ns);
+}
+
+Expected<> validate_case_id(const std::string& case_id) {
+  if (!case_id.empty() && case_id.size() <= kMaxCaseIdSize &&
+      escape_unprintable(case_id) == case_id && case_id.front() != ' ' && case_id.back() != ' ') {
+    return {};
+  }
+  return make_error(ErrorCause::kInvalidArgument,
+                    "case={:?} must have 1 to {} bytes of printable text, without a space at "
+                    "either end",
+                    case_id.substr(0, 2 * kMaxCaseIdSize), kMaxCaseIdSize);
+}
+
+std::vector<std::string> list_holding_cases(const std::vector<Hold>& holds,
+                                            const CatalogEntry& entry) {
+  std::set<std::string> case_ids;
+  for (const Hold& hold : holds) {
+    if (hold.covers_version(entry)) case_ids.insert(hold.case_id);
+  }
+  return {case_ids.begin(), case_ids.end()};
+}
+
+bool RetentionRule::has_expired(const CatalogEntry& entry, std::int64_t now_unix_seconds) const {
+  return AgeLimit{max_age}.check_version(entry.get_save_time(), now_unix_seconds) ==
+         AgeVerdict::kSelected;
+}
+
+std::optional<std::size_t> RetentionRules::find_rule(const CatalogEntry& entry) const {
+  const auto rule = std::ranges::find_if(rules, [&](const RetentionRule& candidate) {
+    return candidate.pattern.matches_file(entry.key.name);
+  });
+  if (rule == rules.end() || entry.is_removed) return std::nullopt;
+  return static_cast<std::size_t>(rule - rules.begin());
+}
+
+std::string encode_retention_rules(const RetentionRules& rules) {
+  if (rules.rules.empty()) return {};
+  StoredRules stored{.operator_name = rules.operator_name, .unix_seconds = rules.unix_seconds};
+  for (const auto& [pattern, max_age] : rules.rules) {
+    stored.rules.push_back({pattern.get_text(), static_cast<std::uint64_t>(max_age.count())});
+  }
+  return std::string(to_string_view(encode_tagged(stored)));
+}
+
+Expected<RetentionRules> decode_retention_rules(const std::string& content) {
+  const std::optional<StoredRules> stored = decode_tagged<StoredRules>(to_bytes(content));
+  if (!stored) return make_error(ErrorCause::kDamaged, "the stored retention rules are malformed");
+  RetentionRules rules{.operator_name = stored->operator_name,
+                       .unix_seconds = stored->unix_seconds};
+  for (const StoredRule& rule : stored->rules) {
+    Expected<PathPattern> pattern = PathPattern::parse(rule.pattern);
+    HAUL_TRY(pattern);
+    rules.rules.push_back({std::move(*pattern), std::chrono::milliseconds(rule.max_age_ms)});
+  }
+  return rules;
+}
+
+}  // namespace haul::catalog

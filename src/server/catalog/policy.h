@@ -1,0 +1,101 @@
+// Holds and retention rules: what may not be deleted, and what is deleted without an order.
+#pragma once
+
+#include <string>
+#include <vector>
+
+#include "base/path_pattern.h"
+#include "base/time.h"
+#include "server/catalog/catalog.h"
+
+namespace haul::catalog {
+
+inline constexpr std::size_t kMaxCaseIdSize = 128;
+inline constexpr std::size_t kMaxHoldCountPerTruck = 1000;
+inline constexpr std::size_t kMaxRetentionRuleCount = 256;
+inline constexpr std::size_t kMaxRetentionFileSize = 64 * kKibibyte;
+// A lower max_age needs the operator's confirmation.
+inline constexpr Duration kShortMaxAge = 24h;
+
+// Protects the matching versions of one truck, also those that are saved later.
+struct Hold {
+  std::string case_id;
+  std::string truck;
+  std::string name_prefix;
+  // Of the recording, since 1970.
+  std::optional<std::int64_t> since_ns;
+  std::optional<std::int64_t> until_ns;
+  // These two are for people.
+  std::string operator_name;
+  std::int64_t unix_seconds = 0;
+
+  // A recording whose start or end is unknown extends without limit in that direction.
+  [[nodiscard]] bool covers_version(const CatalogEntry& entry) const;
+
+  HAUL_FIELDS(case_id, truck, name_prefix, since_ns, until_ns, operator_name, unix_seconds)
+  bool operator==(const Hold&) const = default;
+};
+
+Expected<> validate_case_id(const std::string& case_id);
+// Sorted and distinct.
+std::vector<std::string> list_holding_cases(const std::vector<Hold>& holds,
+                                            const CatalogEntry& entry);
+
+// The versions that a new hold matches.
+struct HoldResult {
+  std::uint64_t version_count = 0;
+  std::uint64_t byte_count = 0;
+  std::uint64_t earlier_removal_count = 0;
+  // Their deletion was in progress, and was decided before the hold.
+  std::vector<upload::VersionKey> deleted_keys;
+};
+
+struct RetentionRule {
+  PathPattern pattern;
+  std::chrono::milliseconds max_age{};
+
+  // `entry` and `now_unix_seconds` are from a list with hidden versions.
+  [[nodiscard]] bool has_expired(const CatalogEntry& entry, std::int64_t now_unix_seconds) const;
+};
+
+struct RetentionRules {
+  std::vector<RetentionRule> rules;
+  std::uint64_t revision = 0;  // 0 until the first change.
+  std::string operator_name;
+  std::int64_t unix_seconds = 0;
+
+  // The index of the first rule that matches `entry`, unless that is removed.
+  [[nodiscard]] std::optional<std::size_t> find_rule(const CatalogEntry& entry) const;
+};
+
+// Without the revision. Empty if there is no rule.
+std::string encode_retention_rules(const RetentionRules& rules);
+Expected<RetentionRules> decode_retention_rules(const std::string& content);
+
+// Of one server, since its process started.
+struct RetentionStatistics {
+  std::uint64_t pass_count = 0;
+  std::uint64_t deleted_version_count = 0;
+  std::uint64_t deleted_byte_count = 0;
+  std::string failure;  // Empty once a pass has had none.
+};
+
+// A change succeeds once two replicas, and the archive if there is one, have it. After a failure it
+// may take effect at any time until the next successful change.
+class Policy {
+ public:
+  virtual ~Policy() = default;
+
+  // After a success, nothing that `hold` covers is deleted. See models/decision.m.
+  virtual void add_hold(Hold hold, Callback<HoldResult> callback) = 0;
+  // By truck and case.
+  virtual void list_holds(Callback<std::vector<Hold>> callback) = 0;
+  // Returns the released ones. Fails with kNotFound if the case has none.
+  virtual void release_holds(std::string case_id, Callback<std::vector<Hold>> callback) = 0;
+
+  virtual void set_retention(RetentionRules rules, Callback<RetentionRules> callback) = 0;
+  virtual void get_retention(Callback<RetentionRules> callback) = 0;
+  [[nodiscard]] virtual RetentionStatistics get_retention_statistics() const = 0;
+};
+
+}  // namespace haul::catalog

@@ -1,0 +1,165 @@
+#include "server/cluster/policy/quorum_policy.h"
+
+#include "server/cluster/core/wall_clocks.h"
+#include "server/cluster/quorum/durable_state.h"
+#include "server/cluster/quorum/join.h"
+#include "server/cluster/quorum/policy_records.h"
+
+namespace haul::cluster {
+namespace {
+
+using catalog::Hold;
+using Holds = std::vector<Hold>;
+
+// Longer than the first replica's takeover, and shorter than a client's timeout.
+constexpr Duration kDecisionTimeout = 10s;
+constexpr Duration kPollInterval = 100ms;
+
+class HoldAddition : public std::enable_shared_from_this<HoldAddition> {
+ public:
+  HoldAddition(Context& context, Hold hold, Callback<catalog::HoldResult> callback)
+      : context_(context), hold_(std::move(hold)), callback_(std::move(callback)) {
+    hold_.unix_seconds = estimate_save_unix_seconds(context_);
+  }
+
+  void check_limit() {
+    read_holds(context_, hold_.truck,
+               std::bind_front(&HoldAddition::write_hold, shared_from_this()));
+  }
+
+ private:
+  // A repeated hold is written again, since the manifest of a failed release may outrank it.
+  void write_hold(const Expected<Holds>& holds) {
+    if (!holds) return callback_(make_unexpected(holds.error()));
+    const VersionKey key = make_hold_key(hold_);
+    if (const auto same = std::ranges::find(*holds, key, make_hold_key); same != holds->end()) {
+      hold_ = *same;
+    } else if (holds->size() >= catalog::kMaxHoldCountPerTruck) {
+      return callback_(make_error(ErrorCause::kLimitExceeded,
+                                  "truck {:?} has {} holds, which is the limit", hold_.truck,
+                                  holds->size()));
+    }
+    write_policy_record(context_, key, std::string(to_string_view(encode_tagged(hold_))),
+                        [self = shared_from_this()](const Expected<std::uint64_t>& revision) {
+                          if (!revision) return self->callback_(make_unexpected(revision.error()));
+                          self->list_versions();
+                        });
+  }
+
+  // A deletion whose intent this list misses reads the hold afterwards.
+  void list_versions() {
+    visit_checked_pages(
+        context_, {.truck = hold_.truck, .name_prefix = hold_.name_prefix}, {},
+        [](const VersionKey&, const UploadState&) { return SyncGoal::kState; },
+        [this](const VersionPage& page) {
+          for (const ListedVersion& version : page.versions) count_version(version, false);
+        },
+        [self = shared_from_this()](const Expected<>& result) {
+          if (!result) return self->callback_(make_unexpected(result.error()));
+          self->expiry_time_ = self->context_.now + kDecisionTimeout;
+          self->await_decisions();
+        });
+  }
+
+  // The times of a pending version are those that its deletion has read, or later ones.
+  void count_version(const ListedVersion& version, bool was_pending) {
+    const UploadState& state = version.committed.state;
+    if (state.has_pending_intent()) return pending_keys_.push_back(version.key);
+    const catalog::CatalogEntry entry = make_hidden_entry(version);
+    if (!hold_.covers_version(entry)) return;
+    if (state.is_live()) {
+      ++result_.version_count;
+      result_.byte_count += entry.committed_offset;
+    }
+    if (was_pending && state.is_covered(state.removal_intent.accepted.attempt)) {
+      result_.deleted_keys.push_back(version.key);
+    } else if (state.is_removed()) {
+      ++result_.earlier_removal_count;
+    }
+  }
+
+  void await_decisions() {
+    if (pending_keys_.empty()) return callback_(std::move(result_));
+    if (context_.now >= expiry_time_) {
+      return callback_(make_error(ErrorCause::kUnavailable,
+                                  "the hold is stored, but the deletion of {} began before it and "
+                                  "has not ended; repeat the command",
+                                  storage::describe_upload(pending_keys_.front())));
+    }
+    call_after(context_, kPollInterval, [self = shared_from_this()] {
+      read_checked_versions(self->context_, std::exchange(self->pending_keys_, {}),
+                            [self](const Expected<std::vector<ListedVersion>>& versions) {
+                              if (!versions)
+                                return self->callback_(make_unexpected(versions.error()));
+                              for (const ListedVersion& version : *versions) {
+                                self->count_version(version, true);
+                              }
+                              self->await_decisions();
+                            });
+    });
+  }
+
+  Context& context_;
+  Hold hold_;
+  Callback<catalog::HoldResult> callback_;
+  catalog::HoldResult result_;
+  std::vector<VersionKey> pending_keys_;
+  TimePoint expiry_time_;
+};
+
+void write_releases(Context& context, const Holds& holds, const Callback<Holds>& callback) {
+  const auto result = std::make_shared<Expected<Holds>>(holds);
+  const auto release_hold = [&](std::size_t index, const std::function<void()>& finish_step) {
+    write_policy_record(context, make_hold_key(holds[index]), "",
+                        [result, finish_step](const Expected<std::uint64_t>& revision) {
+                          if (!revision) *result = make_unexpected(revision.error());
+                          finish_step();
+                        });
+  };
+  Join::run_steps(context, holds.size(), release_hold, [result, callback] { callback(*result); });
+}
+
+}  // namespace
+
+void QuorumPolicy::add_hold(Hold hold, Callback<catalog::HoldResult> callback) {
+  context_.post_event([this, hold = std::move(hold), callback = std::move(callback)] {
+    std::make_shared<HoldAddition>(context_, hold, callback)->check_limit();
+  });
+}
+
+void QuorumPolicy::list_holds(Callback<Holds> callback) {
+  context_.post_event(
+      [this, callback = std::move(callback)] { read_holds(context_, {}, callback); });
+}
+
+void QuorumPolicy::release_holds(std::string case_id, Callback<Holds> callback) {
+  list_holds(
+      [this, case_id = std::move(case_id), callback = std::move(callback)](Expected<Holds> holds) {
+        if (!holds) return callback(make_unexpected(holds.error()));
+        std::erase_if(*holds, [&](const Hold& hold) { return hold.case_id != case_id; });
+        if (holds->empty()) {
+          return callback(make_error(ErrorCause::kNotFound, "case {:?} has no hold", case_id));
+        }
+        write_releases(context_, *holds, callback);
+      });
+}
+
+void QuorumPolicy::set_retention(catalog::RetentionRules rules,
+                                 Callback<catalog::RetentionRules> callback) {
+  context_.post_event([this, rules = std::move(rules), callback = std::move(callback)]() mutable {
+    rules.unix_seconds = estimate_save_unix_seconds(context_);
+    write_policy_record(context_, make_retention_key(), encode_retention_rules(rules),
+                        [rules, callback](const Expected<std::uint64_t>& revision) mutable {
+                          if (!revision) return callback(make_unexpected(revision.error()));
+                          rules.revision = *revision;
+                          callback(rules);
+                        });
+  });
+}
+
+void QuorumPolicy::get_retention(Callback<catalog::RetentionRules> callback) {
+  context_.post_event(
+      [this, callback = std::move(callback)] { read_retention_rules(context_, callback); });
+}
+
+}  // namespace haul::cluster

@@ -1,0 +1,278 @@
+#include "server/cluster/quorum/deletion.h"
+
+#include <fmt/ranges.h>
+
+#include "server/cluster/quorum/join.h"
+#include "server/cluster/quorum/policy_records.h"
+#include "server/cluster/quorum/removal_decision.h"
+
+namespace haul::cluster {
+namespace {
+
+using catalog::LockStatus;
+using storage::RemovalOrder;
+using storage::RemovalVerdict;
+using StepCallback = std::function<void()>;
+
+class Deletion : public std::enable_shared_from_this<Deletion> {
+ public:
+  Deletion(Context& context, Proposals proposals, bool is_takeover,
+           std::function<void(const DeletionResults&)> callback)
+      : context_(context),
+        proposals_(std::move(proposals)),
+        is_takeover_(is_takeover),
+        results_(proposals_.size()),
+        callback_(std::move(callback)) {}
+
+  // This check and that of the locks only spare the intents of versions that stay.
+  void check_holds() {
+    if (is_takeover_) return check_lock_support();
+    read_holds(context_, proposals_.front().key.truck,
+               [self = shared_from_this()](const Expected<std::vector<catalog::Hold>>& holds) {
+                 for (RemovalProposal& proposal : self->proposals_) {
+                   if (!proposal.state.is_live()) continue;
+                   proposal.failure = holds ? find_hold_error(*holds, proposal.key, proposal.state)
+                                            : holds.error();
+                 }
+                 self->check_lock_support();
+               });
+  }
+
+ private:
+  using Step = void (Deletion::*)(std::size_t, const StepCallback&);
+
+  // For each version that has not failed.
+  void run_steps(Step step, void (Deletion::*continuation)()) {
+    const auto start_step = [&](std::size_t index, const StepCallback& finish_step) {
+      proposals_[index].failure ? finish_step() : (this->*step)(index, finish_step);
+    };
+    Join::run_steps(context_, proposals_.size(), start_step,
+                    std::bind_front(continuation, shared_from_this()));
+  }
+
+  [[nodiscard]] bool may_have_locked_object(const RemovalProposal& proposal) const {
+    return context_.archive != nullptr && may_have_locks_ && !proposal.failure &&
+           proposal.state.is_live() &&
+           (proposal.state.is_complete() || proposal.state.get_known_size() > 0);
+  }
+
+  // One answer of an archive without locks serves the whole batch.
+  void check_lock_support() {
+    const auto first =
+        std::ranges::find_if(proposals_, std::bind_front(&Deletion::may_have_locked_object, this));
+    if (first == proposals_.end()) return decide_orders();
+    first_checked_index_ = static_cast<std::size_t>(first - proposals_.begin());
+    check_locks(first_checked_index_, [self = shared_from_this()] {
+      self->run_steps(&Deletion::check_further_locks, &Deletion::decide_orders);
+    });
+  }
+
+  void check_further_locks(std::size_t index, const StepCallback& finish_step) {
+    index > first_checked_index_ && !archive_failure_ ? check_locks(index, finish_step)
+                                                      : finish_step();
+  }
+
+  void check_locks(std::size_t index, const StepCallback& finish_step) {
+    RemovalProposal& proposal = proposals_[index];
+    if (!may_have_locked_object(proposal) || proposal.order.keeps_objects) return finish_step();
+    auto handle_report = [this, &proposal,
+                          finish_step](const Expected<catalog::LockReport>& report) {
+      if (!report) archive_failure_ = report.error();
+      if (report && report->status == LockStatus::kUnsupported) may_have_locks_ = false;
+      if (report && report->status == LockStatus::kLocked && !proposal.state.has_pending_intent()) {
+        proposal.failure = {ErrorCause::kPermissionDenied,
+                            fmt::format("{} stays, since the archive has locked {}",
+                                        storage::describe_upload(proposal.key),
+                                        fmt::join(report->locked_keys, ", "))};
+      }
+      finish_step();
+    };
+    context_.archive->check_locks({proposal.key, proposal.state},
+                                  context_.defer_callback(std::move(handle_report)));
+  }
+
+  // A version that is already removed only repeats its tombstone and its purge.
+  void decide_orders() {
+    std::vector<std::size_t> indexes;
+    Proposals undecided;
+    for (std::size_t index = 0; index < proposals_.size(); ++index) {
+      RemovalProposal& proposal = proposals_[index];
+      // The decision would make the version unavailable, and its bytes would stay on the disks.
+      if (archive_failure_ && !is_takeover_ && may_have_locked_object(proposal) &&
+          !proposal.order.keeps_objects && proposal.state.is_complete() &&
+          !has_deletable_object(proposal.state)) {
+        proposal.failure = {
+            archive_failure_->cause,
+            fmt::format("{} stays, since the archive may lock its export; "
+                        "--keep-exported removes the servers' copies: {}",
+                        storage::describe_upload(proposal.key), archive_failure_->message)};
+      }
+      if (proposal.failure || !proposal.state.is_live()) continue;
+      indexes.push_back(index);
+      undecided.push_back(std::move(proposal));
+    }
+    decide_removals(
+        context_, std::move(undecided), [self = shared_from_this(), indexes](Proposals decided) {
+          for (std::size_t rank = 0; rank < indexes.size(); ++rank) {
+            self->proposals_[indexes[rank]] = std::move(decided[rank]);
+          }
+          self->run_steps(&Deletion::delete_lockable_objects, &Deletion::commit_tombstones);
+        });
+  }
+
+  void delete_lockable_objects(std::size_t index, const StepCallback& finish_step) {
+    const RemovalProposal& proposal = proposals_[index];
+    if (!may_have_locked_object(proposal) || proposal.order.keeps_objects ||
+        proposal.state.is_covered(proposal.order.attempt) ||
+        (archive_failure_ && !proposal.state.is_complete() &&
+         !has_deletable_object(proposal.state))) {
+      return finish_step();
+    }
+    context_.archive->delete_lockable_objects(
+        {proposal.key, proposal.state},
+        context_.defer_callback(
+            std::bind_front(&Deletion::handle_object_deletion, this, index, finish_step)));
+  }
+
+  void handle_object_deletion(std::size_t index, const StepCallback& finish_step,
+                              const Expected<catalog::ObjectDeletion>& deletion) {
+    RemovalProposal& proposal = proposals_[index];
+    if (!deletion) {
+      proposal.failure = deletion.error();
+      return finish_step();
+    }
+    proposal.state = merge_states(proposal.state, {.exports = deletion->deleted_objects});
+    if (!deletion->refusal) return finish_step();
+    proposal.failure = {deletion->refusal->cause,
+                        fmt::format("{} stays, since {}", storage::describe_upload(proposal.key),
+                                    deletion->refusal->message)};
+    // An object that is lost and still locked must not resume the removal again.
+    const bool may_be_deleted_later = (proposal.is_adopted || deletion->has_lost_reply) &&
+                                      proposal.state.find_object() != nullptr;
+    proposal.order.verdict =
+        may_be_deleted_later ? RemovalVerdict::kRefusedAfterLostReply : RemovalVerdict::kRefused;
+    decide_removals(context_, {proposal}, [&proposal, finish_step](Proposals decided) {
+      proposal = std::move(decided.front());
+      finish_step();
+    });
+  }
+
+  // Every tombstone precedes the first purge, since the versions may share a key.
+  void commit_tombstones() { run_steps(&Deletion::commit_tombstone, &Deletion::purge_versions); }
+
+  void commit_tombstone(std::size_t index, const StepCallback& finish_step) {
+    RemovalProposal& proposal = proposals_[index];
+    const VersionKey& key = proposal.key;
+    RemovalOrder order = proposal.order;
+    // Another order has removed the version meanwhile, and may have kept its objects.
+    if (order.ballot != 0 && proposal.state.is_covered(order.attempt)) order.keeps_objects = false;
+    // With the rest of the state, so that each replica that has the tombstone knows its hash.
+    const UploadState tombstone =
+        merge_states(proposal.state, proposal.state.make_tombstone(order));
+    for (const ServerId server : context_.placement->get_replicas(key.truck).departing) {
+      context_.send_message(server, 0, SyncRequest{key, tombstone});
+    }
+    exchange_state(context_, key, tombstone, /*needs_current=*/true,
+                   [this, index, finish_step](const Expected<UploadState>& state) {
+                     check_acknowledgements(index, state);
+                     finish_step();
+                   });
+  }
+
+  // A later attempt that neither replica knew can no longer adopt the bytes. See models/resume.m.
+  void check_acknowledgements(std::size_t index, const Expected<UploadState>& acknowledged) {
+    RemovalProposal& proposal = proposals_[index];
+    if (!acknowledged) {
+      proposal.failure = acknowledged.error();
+    } else if (acknowledged->latest_attempt > proposal.order.attempt) {
+      results_[index] = make_error(ErrorCause::kUnavailable,
+                                   "{} was opened again during its removal, and may have kept its "
+                                   "bytes; repeat the removal",
+                                   storage::describe_upload(proposal.key));
+    }
+  }
+
+  void purge_versions() { run_steps(&Deletion::purge_version, &Deletion::report_results); }
+
+  void purge_version(std::size_t index, const StepCallback& finish_step) {
+    const auto store_result = [this, index,
+                               finish_step](const Expected<std::vector<std::string>>& kept_keys) {
+      if (!kept_keys) results_[index] = make_unexpected(kept_keys.error());
+      if (results_[index]) results_[index]->kept_keys = *kept_keys;
+      finish_step();
+    };
+    if (context_.archive != nullptr) {
+      return context_.archive->delete_objects(proposals_[index].key,
+                                              context_.defer_callback(store_result));
+    }
+    std::vector<std::string> kept_keys;
+    for (const storage::ExportRecord& object : proposals_[index].state.exports) {
+      if (object.status != storage::ObjectStatus::kDeleted) kept_keys.push_back(object.key);
+    }
+    store_result(kept_keys);
+  }
+
+  void report_results() {
+    for (std::size_t index = 0; index < proposals_.size(); ++index) {
+      const RemovalProposal& proposal = proposals_[index];
+      context_.running_ballots.erase(proposal.order.ballot);
+      if (proposal.failure) results_[index] = make_unexpected(*proposal.failure);
+    }
+    callback_(results_);
+  }
+
+  Context& context_;
+  Proposals proposals_;
+  const bool is_takeover_;
+  DeletionResults results_;
+  std::function<void(const DeletionResults&)> callback_;
+  std::size_t first_checked_index_ = 0;
+  bool may_have_locks_ = true;
+  std::optional<Error> archive_failure_;
+};
+
+}  // namespace
+
+bool has_deletable_object(const UploadState& state) {
+  return (state.is_live() || state.purged_attempt < state.removed_attempt) &&
+         std::ranges::any_of(state.exports, [&](const storage::ExportRecord& object) {
+           return object.status != storage::ObjectStatus::kDeleted &&
+                  object.attempt > std::max(state.kept_attempt, state.purged_attempt);
+         });
+}
+
+void delete_versions(Context& context, std::vector<ListedVersion> versions,
+                     const RemovalOrder& order,
+                     std::function<void(const DeletionResults&)> callback) {
+  HAUL_CHECK(!versions.empty());
+  Proposals proposals;
+  proposals.reserve(versions.size());
+  for (ListedVersion& version : versions) {
+    proposals.push_back({std::move(version.key), std::move(version.committed.state), order});
+    proposals.back().order.attempt = proposals.back().state.latest_attempt;
+  }
+  std::make_shared<Deletion>(context, std::move(proposals), /*is_takeover=*/false,
+                             std::move(callback))
+      ->check_holds();
+}
+
+void continue_deletion(Context& context, catalog::Version version,
+                       std::function<void(const DeletionResults&)> callback) {
+  const storage::RemovalIntent& intent = version.state.removal_intent;
+  const bool is_being_removed = version.state.is_being_removed();
+  RemovalOrder order = is_being_removed ? intent.accepted : intent.prepared;
+  if (is_being_removed) {
+    order.verdict = RemovalVerdict::kUndecided;
+  } else if (intent.accepted.ballot == order.ballot &&
+             intent.accepted.verdict != RemovalVerdict::kDelete) {
+    // Its command may have reported the cancellation.
+    order.verdict = intent.accepted.verdict;
+  }
+  order.ballot = 0;
+  std::make_shared<Deletion>(context,
+                             Proposals{{std::move(version.key), std::move(version.state), order}},
+                             /*is_takeover=*/true, std::move(callback))
+      ->check_holds();
+}
+
+}  // namespace haul::cluster

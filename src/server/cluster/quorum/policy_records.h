@@ -1,0 +1,23 @@
+// Stores holds and retention rules as records of storage::kPolicyTruck, so that catch-up, handoffs
+// and manifests carry them as they carry versions.
+#pragma once
+
+#include "server/catalog/policy.h"
+#include "server/cluster/core/context.h"
+
+namespace haul::cluster {
+
+// Holds with the same case and scope share it.
+VersionKey make_hold_key(const catalog::Hold& hold);
+VersionKey make_retention_key();
+
+// Without `truck`, of all trucks. Each includes every change that succeeded before the call.
+void read_holds(Context& context, const std::optional<std::string>& truck,
+                Callback<std::vector<catalog::Hold>> callback);
+void read_retention_rules(Context& context, Callback<catalog::RetentionRules> callback);
+
+// Returns the new revision.
+void write_policy_record(Context& context, const VersionKey& key, std::string content,
+                         Callback<std::uint64_t> callback);
+
+}  // namespace haul::cluster

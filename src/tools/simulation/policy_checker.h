@@ -1,0 +1,57 @@
+// Checks that nothing is deleted while it is held or without a retention rule, and that no deleted
+// version returns. It hands each deletion by a rule to the AgeChecker and to the history.
+#pragma once
+
+#include <map>
+#include <set>
+#include <vector>
+
+#include "server/catalog/policy.h"
+#include "tools/simulation/age_checker.h"
+
+namespace haul::simulation {
+
+class PolicyChecker {
+ public:
+  PolicyChecker(World& world, AgeChecker& age_checker) : world_(world), age_checker_(age_checker) {}
+
+  // Call it when `hold add` has succeeded. The hold has no time range.
+  void record_hold(const catalog::Hold& hold) { holds_.push_back(hold); }
+  // Call it before `hold release` starts.
+  void record_release(const std::string& case_id);
+  // Call it before `retention set` starts, and the next with the result when it has succeeded.
+  std::size_t record_rules(const catalog::RetentionRules& rules);
+  void confirm_rules(std::size_t index);
+
+  // A store's observer, before the AgeChecker.
+  void record_state(const storage::UploadRecord& record);
+  void check_deleted_object(const std::string& object_key);
+  // Call it with a complete list that began after every deletion had ended.
+  void check_list(const history::List& list);
+
+  [[nodiscard]] std::size_t count_expired_versions() const { return expired_keys_.size(); }
+
+ private:
+  struct RuleSet {
+    catalog::RetentionRules rules;
+    TimePoint start_time;
+    TimePoint success_time = kNever;
+    TimePoint end_time = kNever;  // A later change has succeeded.
+  };
+  struct Version {
+    storage::UploadState state;                       // Merged over all disks and all time.
+    std::map<std::uint64_t, TimePoint> intent_times;  // By RemovalOrder::rules_revision.
+  };
+
+  void check_holds(const upload::VersionKey& key, const char* subject);
+  void record_expiry(const upload::VersionKey& key, TimePoint intent_time);
+
+  World& world_;
+  AgeChecker& age_checker_;
+  std::vector<catalog::Hold> holds_;
+  std::vector<RuleSet> rule_sets_;
+  std::map<upload::VersionKey, Version> versions_;
+  std::set<upload::VersionKey> expired_keys_;
+};
+
+}  // namespace haul::simulation

@@ -1,0 +1,138 @@
+"""`haul hold`: nothing that a case holds is deleted."""
+
+import json
+import os
+import shutil
+import subprocess
+import threading
+
+import pytest
+
+from harness import wait_until
+from harness.admin_api import call_api, send_request
+from harness.erasure import list_names, run_erase
+from harness.export_checks import check_downloads, export_files, make_config, write_files
+from harness.export_targets import DirectoryTarget
+from harness.ingest_tier import IngestTier, list_uploads
+from harness.policy import add_hold, list_holds, rebuild_from_archive, remove_upload
+from harness.s3_proxy import S3Proxy
+
+DAY_S = 86_400
+
+
+@pytest.mark.parametrize("server_count", [1, 3])
+def test_hold_refuses_remove_and_erase_until_its_release(testbed, server_count):
+    tier = IngestTier(testbed, "", server_count)
+    server, other = tier.servers[0], tier.servers[-1]
+    tier.send_files(list(write_files(testbed, {"crash-1": 10, "plain": 20})))
+    assert add_hold(server, "Köln/7", "--prefix", "crash")["version_count"] == 1
+    add_hold(server, "second", "--prefix", "crash-2")
+    tier.send_files(list(write_files(testbed, {"crash-2": 30})))
+    tier.kill()
+    tier.start()
+    first, second, _ = list_uploads(other)
+    for options in [(), ("--keep-exported",)]:
+        result = remove_upload(other, second, *options)
+        assert result.returncode == 1 and 'case "Köln/7" and case "second"' in result.stderr
+    lines, summary = run_erase(other, "--truck", "truck-1", "--dry-run")
+    assert [line.get("cases") for line in lines] == [["Köln/7"], ["Köln/7", "second"], None]
+    assert (summary["held_count"], summary["version_count"]) == (2, 1)
+    lines, _ = run_erase(other, "--truck", "truck-1", "--yes", expected_exit_code=1)
+    assert [line["event"] for line in lines] == ["failed", "failed", "erased"]
+    assert "Köln/7" in lines[0]["error"]
+
+    assert [hold["prefix"] for hold in list_holds(other, "--case", "second")] == ["crash-2"]
+    assert other.run_admin("hold release", "--case", "Köln/7").returncode == 0
+    assert server.run_admin("hold release", "--case", "Köln/7").returncode == 3
+    assert [hold["case"] for hold in list_holds(server)] == ["second"]
+    assert [remove_upload(server, upload).returncode for upload in (first, second)] == [0, 1]
+    entries = map(json.loads, (other.data_directory / "access.log").read_text().splitlines())
+    assert any(entry.get("method") == "DELETE" and entry["path"] == "/v1/holds" and entry["name"]
+               and "case=K" in entry["query"] for entry in entries)
+
+
+def test_time_range_covers_a_recording_whose_start_is_unknown(testbed):
+    tier = IngestTier(testbed, "")
+    files = write_files(testbed, {"before": 10, "inside": 20, "unknown-start": 30})
+    for day, path in enumerate(files):
+        os.utime(path, (1_700_000_000 + day * DAY_S,) * 2)
+    tier.send_files(list(files))
+    add_hold(tier.servers[0], "range", "--since", 1_700_000_000 + DAY_S - 60,
+             "--until", 1_700_000_000 + DAY_S + 60)
+    subprocess.run([testbed.binary, "send", "-", "--name", "later-stream", "--network", "udp",
+                    "--server", tier.addresses[0], "--credentials",
+                    testbed.get_credentials("truck", "truck-1")], input=b"later", check=True)
+    lines, _ = run_erase(tier.servers[0], "--truck", "truck-1", "--dry-run")
+    held = [("truck-1", line["name"]) for line in lines if line["event"] == "held"]
+    run_erase(tier.servers[0], "--truck", "truck-1", "--yes", expected_exit_code=1)
+    assert list_names(tier.servers[0]) == held
+    assert [name for _, name in held] == ["inside", "unknown-start"]
+
+
+def test_api_and_bad_input(testbed):
+    server = IngestTier(testbed, "").servers[0]
+    assert server.run_admin("hold add", "--case", "a", "--truck", "LKW, 7", "b").returncode == 0
+    assert call_api(server, "/v1/holds", {"case": "a", "truck": "b"}, "POST")["version_count"] == 0
+    assert [hold["truck"] for hold in call_api(server, "/v1/holds")["holds"]] == ["LKW, 7", "b"]
+    for arguments in [("--case", ""), ("--case", "a\nb"), ("--case", "x" * 129),
+                      ("--case", "c", "--truck", ""), ("--case", "c", "--since", "yesterday"),
+                      ("--case", "c", "--since", "2027-01-02", "--until", "2027-01-01")]:
+        assert server.run_admin("hold add", "--truck", "t", *arguments).returncode == 2, arguments
+    assert send_request(server, "/v1/holds", method="DELETE")[0].status == 400
+    response, _ = send_request(server, "/v1/holds", {"case": "a"}, "DELETE", role="viewer")
+    assert response.status == 403
+    assert len(call_api(server, "/v1/holds", {"case": "a"}, "DELETE")["holds"]) == 2
+    assert list_holds(server) == []
+
+
+@pytest.mark.parametrize("server_count", [1, 3])
+def test_holds_and_releases_survive_a_restore_and_a_rebuild(testbed, server_count):
+    tier = IngestTier(testbed, make_config(DirectoryTarget(testbed)), server_count)
+    server = tier.servers[0]
+    files = export_files(tier, {"held": 10, "released": 20})
+    add_hold(server, "old", "--prefix", "released")
+    tier.kill()
+    backups = [shutil.copytree(member.data_directory, testbed.make_path("backup"))
+               for member in tier.servers]
+    tier.start()
+    add_hold(server, "new", "--prefix", "held")
+    assert server.run_admin("hold release", "--case", "old").returncode == 0
+    tier.kill()
+    for member, backup in zip(tier.servers, backups):
+        shutil.rmtree(member.data_directory)
+        shutil.copytree(backup, member.data_directory)
+    for start_servers in (tier.start, lambda: rebuild_from_archive(tier)):
+        start_servers()
+        assert [hold["case"] for hold in list_holds(server)] == ["new"]
+        assert remove_upload(server, list_uploads(server)[0]).returncode == 1
+        check_downloads(server, files)
+
+
+def test_needs_the_archive_to_add_a_hold_and_to_delete_after_a_start(testbed, s3):
+    proxy = S3Proxy(s3)
+    tier = IngestTier(testbed, make_config(s3).replace(s3.url, proxy.url))
+    server = tier.servers[0]
+    export_files(tier, {"clip": 10})
+    [upload] = list_uploads(server)
+    proxy.is_denied = lambda method, path: True
+    assert server.run_admin("hold add", "--case", "a", "--truck", "truck-1").returncode != 0
+    tier.kill()
+    server.start()
+    assert remove_upload(server, upload, "--keep-exported").returncode == 75
+    proxy.is_denied = lambda method, path: False
+    wait_until(lambda: server.run_admin("list").returncode == 0, "the archive check")
+    assert list_uploads(server) == [upload]
+
+
+def test_hold_that_races_with_erase_protects_all_that_it_counts(testbed):
+    tier = IngestTier(testbed, make_config(DirectoryTarget(testbed)), 3)
+    export_files(tier, {f"clip-{index:03}": 10 for index in range(600)})
+    erasure = threading.Thread(
+        target=tier.servers[0].run_admin, args=["erase", "--truck", "truck-1", "--yes"])
+    erasure.start()
+    wait_until(lambda: len(call_api(tier.servers[1], "/v1/uploads")["uploads"]) < 600, "a deletion")
+    result = add_hold(tier.servers[1], "race")
+    erasure.join()
+    assert len(list_uploads(tier.servers[2])) == result["version_count"]
+    assert (result["version_count"] + result["earlier_removal_count"]
+            + len(result["deleted_uploads"])) == 600

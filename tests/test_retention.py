@@ -1,0 +1,131 @@
+"""`haul retention`. `haul stress retention` covers long ages and wrong clocks."""
+
+import json
+import time
+
+import pytest
+
+from harness import wait_until
+from harness.admin_api import call_api, send_request
+from harness.erasure import list_names
+from harness.export_checks import check_target, export_files, make_config, write_files
+from harness.export_targets import DirectoryTarget, WebhookReceiver
+from harness.ingest_tier import IngestTier, list_uploads
+from harness.policy import add_hold, rebuild_from_archive, remove_upload, set_retention
+
+RULES = """
+[[rule]]
+pattern = "incident*"
+max_age = "3650d"
+
+[[rule]]
+pattern = "*.mp4"
+max_age = "2s"
+"""
+APPLY = ("--yes", "--allow-short")
+
+
+def show_rules(server):
+    result = server.run_admin("retention show", "--json")
+    assert result.returncode == 0, result.stderr
+    return [(rule["pattern"], rule["max_age"]) for rule in json.loads(result.stdout)["rules"]]
+
+
+def wait_for_names(server, *names):
+    wait_until(lambda: [name for _, name in list_names(server)] == list(names), f"only {names}")
+
+
+def wait_for_further_passes(tier):
+    pass_count = tier.sum_metric("retention_passes_total")
+    wait_until(lambda: tier.sum_metric("retention_passes_total")
+               >= pass_count + 3 * len(tier.servers), "further passes")
+
+
+@pytest.mark.parametrize("server_count, has_archive", [(1, False), (4, True)])
+def test_deletes_what_the_first_matching_rule_selects_unless_it_is_held(
+        testbed, s3, server_count, has_archive):
+    tier = IngestTier(testbed, make_config(s3) if has_archive else "", server_count)
+    server = tier.servers[-1]
+    files = write_files(testbed, {"held.mp4": 10, "incident.mp4": 20, "log": 30, "old.mp4": 40})
+    tier.send_files(list(files))
+    add_hold(server, "case-1", "--prefix", "held")
+
+    def preview_rules():
+        result = set_retention(server, RULES, "--dry-run", "--allow-short", "--json")
+        return [json.loads(result.stdout)[name]
+                for name in ("version_count", "byte_count", "held_count", "cases")]
+
+    wait_until(lambda: preview_rules() == [1, 40, 1, ["case-1"]], "the age of both clips")
+    assert show_rules(server) == [] and len(list_uploads(server)) == 4
+    assert set_retention(server, RULES, *APPLY).returncode == 0
+    assert show_rules(tier.servers[0]) == [("incident*", "3650d"), ("*.mp4", "2s")]
+    wait_for_further_passes(tier)
+    wait_for_names(server, "held.mp4", "incident.mp4", "log")
+    assert server.run_admin("hold release", "--case", "case-1").returncode == 0
+    wait_for_names(server, "incident.mp4", "log")
+    tier.wait_for_metric("retention_deleted_bytes_total", 50)
+    if has_archive:
+        check_target(s3, server, {path: sha256 for path, sha256 in files.items()
+                                  if path.name in ("incident.mp4", "log")})
+
+
+def test_keeps_a_file_for_its_age_and_continues_without_the_first_replica(testbed):
+    tier = IngestTier(testbed, "", 3)
+    assert set_retention(tier.servers[0], RULES.replace("2s", "5s"), *APPLY).returncode == 0
+    tier.servers.pop(0).process.kill()
+    start_time = time.monotonic()
+    for index in range(8):
+        tier.send_files(list(write_files(testbed, {"clip.mp4": 10})), f"truck-{index}")
+    wait_until(lambda: tier.sum_metric("retention_deleted_uploads_total") > 0, "a deletion")
+    assert time.monotonic() - start_time >= 5
+    wait_for_names(tier.servers[0])
+
+
+def test_rules_and_their_end_survive_a_rebuild(testbed):
+    tier = IngestTier(testbed, make_config(DirectoryTarget(testbed)), 3)
+    server = tier.servers[0]
+    assert set_retention(server, RULES, *APPLY).returncode == 0
+    rebuild_from_archive(tier)
+    tier.send_files(list(write_files(testbed, {"clip.mp4": 10})))
+    wait_for_names(server)
+    assert set_retention(server, "", "--yes").returncode == 0
+    rebuild_from_archive(tier)
+    assert show_rules(server) == [] and list_names(server) == []
+
+
+def test_bad_file_names_its_line_and_changes_nothing(testbed):
+    server = IngestTier(testbed, "").servers[0]
+    clean = '[[rule]]\npattern = "*.mp4"\nmax_age = "30d"\n'
+    assert set_retention(server, "\ufeff" + clean.replace("\n", " \r\n"), "--yes").returncode == 0
+    for text, cause in [(clean.replace("30d", "6m"), "--allow-short"),
+                        (clean.replace('"30d"', "30"), "retention.toml:3"),
+                        (clean.replace("max_age", "maxage"), "max_age"),
+                        (clean.replace("[[rule]]", "[[rules]]"), "rules"),
+                        (clean.replace("*.mp4", ""), "retention.toml:2"),
+                        (clean.replace("*.mp4", "*") + clean, "never applies"),
+                        ("#" * 70_000, "65536")]:
+        result = set_retention(server, text, "--yes")
+        assert result.returncode == 2 and cause in result.stderr, result.stderr
+    assert set_retention(server, "").returncode == 2
+    assert send_request(server, "/v1/retention", method="PUT", body=RULES.encode())[0].status == 400
+    assert send_request(server, "/v1/retention", method="PUT", role="viewer")[0].status == 403
+    assert call_api(server, "/v1/retention")["revision"] == 1
+    assert set_retention(server, server.run_admin("retention show").stdout, "--yes").returncode == 0
+    assert show_rules(server) == [("*.mp4", "30d")]
+
+
+def test_webhook_gets_removed_events(testbed):
+    webhook = WebhookReceiver(testbed)
+    config = make_config(DirectoryTarget(testbed), webhook=webhook) + "removed_events = true\n"
+    tier = IngestTier(testbed, config, 3)
+    export_files(tier, {"clip.mp4": 10, "log": 20})
+    webhook.status_code = 503
+    assert remove_upload(tier.servers[0], list_uploads(tier.servers[0])[1]).returncode == 0
+    assert set_retention(tier.servers[0], RULES, *APPLY).returncode == 0
+    wait_for_names(tier.servers[0])
+    tier.kill()
+    webhook.status_code = 204
+    tier.start()
+    wait_until(lambda: {(event["name"], event["cause"]) for event in webhook.accepted_events
+                        if event["event"] == "removed"}
+               == {("clip.mp4", "retention"), ("log", "operator")}, "both events")
