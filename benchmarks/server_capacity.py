@@ -50,7 +50,10 @@ def check_loads(loads: list[Process]) -> None:
 def describe_throughput(rate: float, efficiency: float, cpu: Event) -> Event:
     return {"gbit_per_s": rate * 8e-9, "gbit_per_cpu_s": efficiency * 8e-9,
             "cpu_s_per_gb": 1e9 / efficiency,
-            "process_cpu_s_per_gb": 1e9 * cpu["process_cores"] / rate, **cpu}
+            "process_cpu_s_per_gb": 1e9 * cpu["process_cores"] / rate,
+            "disk_bytes_per_byte": cpu["events_per_s"]["disk_bytes"] / rate,
+            "peer_bytes_per_byte": cpu["server"]["cluster_sent_bytes_total"] / max(
+                cpu["server"]["cluster_committed_bytes_total"], 1), **cpu}
 
 
 def measure_production(bench: Bench) -> Event:
@@ -68,8 +71,17 @@ def measure_production(bench: Bench) -> Event:
             "--file-size", int(mbit * 125_000 * PRODUCTION_FILE_S),
             "--duration", bench.get_load_duration() + 4, *bench.options.load_arguments.split(),
             *mix_arguments, prefix=f"10.{64 + index}.0.0/16"))
+    if bench.options.probe_rate:
+        loads.append(bench.start_load(
+            "--connections", 20, "--trucks", 20, "--truck-prefix", "probe-", "--file-size", 100_000,
+            "--duration", bench.get_load_duration(), prefix="10.79.0.0/16", thread_count=1,
+            file_rate=bench.options.probe_rate))
     result = describe_throughput(*bench.measure_interval(loads, "committed_bytes"))
     check_loads(loads)
+    if bench.options.probe_rate:
+        summary = loads[-1].wait_for_event("summary")
+        result["probe"] = {name: summary[name] for name in summary if name.endswith("_s")
+                           and "_saved_" in name}
     return {"offered_gbit_per_s": offered_mbit / 1000, **result}
 
 
@@ -249,6 +261,8 @@ def parse_arguments() -> argparse.Namespace:
     parser.add_argument("--paced", action="store_true",
                         help="senders limit their own rate, as those of the peer and of 0.1.1 do")
     parser.add_argument("--load-arguments", default="", help="production: more for `haul load`")
+    parser.add_argument("--probe-rate", type=float, default=0,
+                        help="production: further files of 100 kB a second, whose time is reported")
     parser.add_argument("--file-size", type=int, default=100_000, help="small-files: in bytes")
     parser.add_argument("--moderation-us", type=int, default=0,
                         help="the interval of emulated interrupt moderation (default: none)")

@@ -23,7 +23,8 @@ SERVER_ADDRESS = f"{SERVER_HOST}:{SERVER_PORTS[0]}"
 TICKS_PER_SECOND = os.sysconf("SC_CLK_TCK")
 MODERATED_QUEUE_COUNT = min(8, os.cpu_count() or 1)
 SERVICE_PATH = REPOSITORY_ROOT / "packaging/systemd/haul-server.service.in"
-OVERLOAD_METRICS = r"handshakes_total|repaired_bytes|discarded|_drop|for_memory|received_\w*bytes"
+OVERLOAD_METRICS = (r"handshakes_total|repaired_bytes|discarded|_drop|for_memory|received_\w*bytes"
+                    r"|cluster_(?:sent|committed)_bytes")
 KERNEL_SUBFLOW_ADDRESSES = ("10.2.0.11", "10.2.0.12")
 
 
@@ -121,7 +122,7 @@ class Bench:
             process.wait_while_running(lambda: process.is_listening(port + 1), "the listener")
 
     def start_load(self, *arguments: object, prefix: str = "10.64.0.0/16",
-                   thread_count: int | None = None) -> Process:
+                   thread_count: int | None = None, file_rate: float = 0) -> Process:
         """Returns when all connections are open."""
         if self.options.paced and "--paced" in self.testbed.run_haul("load", "--help").stdout:
             arguments += ("--paced",)
@@ -130,7 +131,7 @@ class Bench:
             "--network", self.options.network,
             "--server", ",".join(f"{SERVER_HOST}:{port}" for port in self.ports),
             "--source-prefix", prefix, "--ca-dir", self.testbed.authority_directory,
-            "--threads", thread_count or self.options.load_threads, "--file-rate", 0,
+            "--threads", thread_count or self.options.load_threads, "--file-rate", file_rate,
             "--admin", ",".join(f"{SERVER_HOST}:{port + 1}" for port in self.ports),
             "--operator-credentials", self.testbed.get_credentials("operator"), "--verify", 20,
             "--rtt-ms", self.options.rtt_ms, *arguments)
@@ -167,6 +168,7 @@ class Bench:
             {thread: fields[0] / 1e9 for thread, fields in generator_threads.items()},
             {"packets_in": server_link[1], "packets_out": server_link[9],
              "link_drops": sum(link[3] + link[11] for link in links),
+             "disk_bytes": sum(map(read_written_bytes, self.servers)),
              "interrupts": count_interrupts(self.server_cpus),
              "context_switches": sum(fields[2] for fields in server_threads.values())})
 
@@ -245,6 +247,10 @@ def read_packaged_capabilities() -> str:
 def read_link_counters(namespace: Namespace) -> list[int]:
     text = namespace.run_command("cat", "/proc/net/dev")
     return [int(word) for word in text.split("eth0:")[1].splitlines()[0].split()]
+
+
+def read_written_bytes(process: Process) -> int:
+    return int(Path(f"/proc/{process.pid}/io").read_text().split("write_bytes:")[1].split()[0])
 
 
 def count_interrupts(cpus: Sequence[int]) -> int:

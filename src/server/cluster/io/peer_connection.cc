@@ -30,8 +30,9 @@ void write_frame(tls::Session& session, Bytes content) {
 
 PeerConnection::PeerConnection(runtime::EventLoop& loop, tls::Context& tls_context,
                                cluster::ServerId recipient, const SocketAddress& address,
-                               const SocketAddress& own_address)
-    : loop_(loop), address_(address), peer_(recipient) {
+                               const SocketAddress& own_address,
+                               std::atomic<std::uint64_t>& sent_byte_count)
+    : loop_(loop), address_(address), sent_byte_count_(&sent_byte_count), peer_(recipient) {
   auto socket = runtime::open_socket(runtime::get_address_family(address.ip), SOCK_STREAM);
   if (!socket) {
     failure_ = socket.error().message;
@@ -114,6 +115,7 @@ void PeerConnection::send_frames() {
     stream.send_bytes();
     if (stream.has_unsent_bytes() || !has_frames()) break;
   }
+  if (sent_byte_count_ != nullptr) *sent_byte_count_ += stream.take_sent_byte_count();
   const bool has_output = stream.has_unsent_bytes() || has_frames();
   if (std::exchange(socket_->is_watching_output, has_output) != has_output) {
     loop_.set_watched_events(stream.get_descriptor(), has_output ? EPOLLIN | EPOLLOUT : EPOLLIN);

@@ -5,6 +5,7 @@
 // with an older map can answer; each later one holds a PeerFrame.
 #pragma once
 
+#include <atomic>
 #include <deque>
 #include <memory>
 
@@ -24,9 +25,11 @@ class PeerConnection {
     std::function<void(cluster::ServerId sender, const Error& error)> handle_refusal;
   };
 
-  // Opens a connection, which fails unless the certificate names `recipient`.
+  // Opens a connection, which fails unless the certificate names `recipient`. It adds the size of
+  // its TLS records to `sent_byte_count`, which must outlive it.
   PeerConnection(runtime::EventLoop& loop, tls::Context& tls_context, cluster::ServerId recipient,
-                 const SocketAddress& address, const SocketAddress& own_address);
+                 const SocketAddress& address, const SocketAddress& own_address,
+                 std::atomic<std::uint64_t>& sent_byte_count);
   // Takes an accepted socket. `handlers` must outlive the connection.
   PeerConnection(runtime::EventLoop& loop, tls::Context& tls_context, FileDescriptor socket,
                  const SocketAddress& address, const Handlers& handlers);
@@ -78,7 +81,8 @@ class PeerConnection {
   const TimePoint start_time_ = loop_.get_time();
   TimePoint next_report_time_;
   const SocketAddress address_;
-  const Handlers* handlers_ = nullptr;  // Null on the sending side.
+  const Handlers* handlers_ = nullptr;                     // Null on the sending side.
+  std::atomic<std::uint64_t>* sent_byte_count_ = nullptr;  // Null on the receiving side.
   cluster::ServerId peer_ = 0;
   std::unique_ptr<Socket> socket_;
   bool is_authenticated_ = false;

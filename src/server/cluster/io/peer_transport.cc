@@ -28,6 +28,7 @@ struct OutgoingFrame {
   std::string name;  // For the log; empty if the map does not list the recipient.
   SocketAddress address;
   PeerFrame frame;
+  bool is_in_other_zone = false;
 };
 
 struct IncomingMessage {
@@ -90,6 +91,8 @@ class PeerTransport::Worker final : private Task {
   }
 
   std::atomic<std::uint64_t> dropped_frame_count = 0;
+  std::atomic<std::uint64_t> same_zone_byte_count = 0;
+  std::atomic<std::uint64_t> other_zone_byte_count = 0;
 
  private:
   void process(TimePoint /*now*/) override {
@@ -111,8 +114,9 @@ class PeerTransport::Worker final : private Task {
     if (connection && item.frame.channel == cluster::Channel::kControl)
       log_sender_state(item, *connection);
     if (!connection || should_reconnect || connection->get_address() != item.address) {
-      connection = std::make_unique<PeerConnection>(loop_, tls_context_, item.recipient,
-                                                    item.address, own_address_);
+      connection = std::make_unique<PeerConnection>(
+          loop_, tls_context_, item.recipient, item.address, own_address_,
+          item.is_in_other_zone ? other_zone_byte_count : same_zone_byte_count);
     }
     if (connection->queue_frame(std::move(item.frame))) {
       written_senders_.insert(&connection);
@@ -197,12 +201,13 @@ PeerTransport::PeerTransport(runtime::EventLoop& loop, FileDescriptor listener)
 PeerTransport::~PeerTransport() = default;
 
 void PeerTransport::send_frame(ServerId recipient, const cluster::ServerEntry* entry,
-                               PeerFrame frame) {
+                               bool is_in_other_zone, PeerFrame frame) {
   const std::size_t index =
       recipient_indexes_.try_emplace(recipient, recipient_indexes_.size()).first->second;
   Worker& worker = *workers_[index % workers_.size()];
   if (entry != nullptr) {
-    worker.send_frame({recipient, entry->name, entry->peer_address, std::move(frame)});
+    worker.send_frame(
+        {recipient, entry->name, entry->peer_address, std::move(frame), is_in_other_zone});
   } else if (const auto announced = announced_addresses_.find(recipient);
              announced != announced_addresses_.end()) {
     worker.send_frame({recipient, "", announced->second, std::move(frame)});
@@ -213,10 +218,15 @@ void PeerTransport::set_credentials(const tls::CredentialsPtr& credentials) {
   for (const auto& worker : workers_) worker->set_credentials(credentials);
 }
 
-std::uint64_t PeerTransport::get_dropped_frame_count() const {
-  std::uint64_t count = 0;
-  for (const auto& worker : workers_) count += worker->dropped_frame_count;
-  return count;
+PeerCounters PeerTransport::get_counters() const {
+  PeerCounters counters;
+  for (const auto& worker : workers_) {
+    const std::uint64_t other_zone_byte_count = worker->other_zone_byte_count;
+    counters.dropped_frame_count += worker->dropped_frame_count;
+    counters.sent_byte_count += worker->same_zone_byte_count + other_zone_byte_count;
+    counters.other_zone_byte_count += other_zone_byte_count;
+  }
+  return counters;
 }
 
 void PeerTransport::accept_connections() {

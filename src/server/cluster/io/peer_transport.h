@@ -7,6 +7,7 @@
 
 #include "os/runtime/event_loop.h"
 #include "server/cluster/core/messages.h"
+#include "server/cluster/io/service_status.h"
 #include "transport/tls/credentials.h"
 
 namespace haul::cluster_runtime {
@@ -33,10 +34,10 @@ class PeerTransport {
   // `entry` is the recipient's in the map. If it is null, uses the address that the recipient
   // announced.
   void send_frame(cluster::ServerId recipient, const cluster::ServerEntry* entry,
-                  cluster::PeerFrame frame);
+                  bool is_in_other_zone, cluster::PeerFrame frame);
   void set_credentials(const tls::CredentialsPtr& credentials);
   [[nodiscard]] const SocketAddress& get_address() const { return address_; }
-  [[nodiscard]] std::uint64_t get_dropped_frame_count() const;
+  [[nodiscard]] PeerCounters get_counters() const;
   [[nodiscard]] const std::map<cluster::ServerId, Refusal>& get_refusals() const {
     return refusals_;
   }

@@ -21,6 +21,7 @@ Expected<std::unique_ptr<Service>> Service::start(ServiceConfig config, runtime:
   config.node.name = credentials->get_identity().name;
   config.node.is_single = !config.is_enabled();
   std::unique_ptr<Service> service(new Service);
+  service->own_id_ = cluster::compute_server_id(config.node.name);
   auto node = cluster::Node::create(config.node, store, service->random_, runtime::read_clock(),
                                     std::bind_front(&Service::send_frame, service.get()));
   HAUL_TRY(node);
@@ -98,7 +99,7 @@ ServiceStatus Service::get_status() const {
   if (!status.node.repair_failure.empty())
     status.warnings.push_back("repair: " + status.node.repair_failure);
   if (transport_) {
-    status.dropped_frame_count = transport_->get_dropped_frame_count();
+    status.peer_counters = transport_->get_counters();
     for (const auto& [peer, refusal] : transport_->get_refusals()) {
       if (runtime::read_clock() - refusal.time >= kRefusalWarningDuration) continue;
       const cluster::ServerEntry* server =
@@ -124,8 +125,11 @@ void Service::set_credentials(const tls::CredentialsPtr& credentials) {
 
 void Service::send_frame(cluster::ServerId recipient, cluster::PeerFrame frame) {
   const std::shared_ptr<const cluster::Placement> placement = node_->get_placement();
-  transport_->send_frame(recipient, placement ? placement->find_server(recipient) : nullptr,
-                         std::move(frame));
+  const cluster::ServerEntry* entry = placement ? placement->find_server(recipient) : nullptr;
+  const cluster::ServerEntry* own_entry = placement ? placement->find_server(own_id_) : nullptr;
+  const bool is_in_other_zone =
+      entry != nullptr && own_entry != nullptr && entry->zone != own_entry->zone;
+  transport_->send_frame(recipient, entry, is_in_other_zone, std::move(frame));
 }
 
 NodeView Service::get_node_view() const {

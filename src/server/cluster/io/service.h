@@ -47,6 +47,7 @@ class Service final : private Task {
   [[nodiscard]] TimePoint get_next_deadline() const override;
 
   SecureRandom random_;
+  cluster::ServerId own_id_ = 0;
   std::unique_ptr<cluster::Node> node_;
   std::unique_ptr<PeerTransport> transport_;  // Null on a single server.
   std::unique_ptr<EtcdAgent> etcd_agent_;

@@ -19,7 +19,10 @@ std::vector<ServiceStatus::Metric> ServiceStatus::list_metrics() const {
       {"cluster_sent_messages_total", "Messages to other servers", counters.sent_message_count},
       {"cluster_sent_frames_total", "Frames to other servers", counters.sent_frame_count},
       {"cluster_dropped_frames_total", "Frames for a server that was unreachable or too far behind",
-       dropped_frame_count},
+       peer_counters.dropped_frame_count},
+      {"cluster_sent_bytes_total", "Bytes to other servers", peer_counters.sent_byte_count},
+      {"cluster_cross_zone_sent_bytes_total", "Bytes to servers in other zones",
+       peer_counters.other_zone_byte_count},
       {"cluster_link_resets_total",
        "Times that requests to a server were repeated: after lost frames, its start or a map "
        "change",

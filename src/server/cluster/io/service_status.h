@@ -11,13 +11,20 @@
 
 namespace haul::cluster_runtime {
 
+// Totals since the process started.
+struct PeerCounters {
+  std::uint64_t dropped_frame_count = 0;
+  std::uint64_t sent_byte_count = 0;        // TLS records, without the headers of TCP and IP.
+  std::uint64_t other_zone_byte_count = 0;  // Included in sent_byte_count.
+};
+
 struct ServiceStatus {
   cluster::NodeStatus node;
   std::shared_ptr<const cluster::Placement> placement;  // Null until a map is known.
   std::optional<bool> is_etcd_reachable;                // Empty with a static map.
   std::vector<std::string> missing_servers;             // According to etcd.
   std::vector<std::string> warnings;
-  std::uint64_t dropped_frame_count = 0;
+  PeerCounters peer_counters;
 
   struct Metric {
     std::string_view name;  // A counter if it ends in "_total".

@@ -35,6 +35,7 @@ void SocketStream::send_bytes() {
         ::send(socket_.get(), &output_[sent_size_], output_.size() - sent_size_, MSG_NOSIGNAL);
     if (size < 0) return note_error();
     sent_size_ += static_cast<std::size_t>(size);
+    sent_byte_count_ += static_cast<std::size_t>(size);
     if (sent_size_ < output_.size()) return;
     sent_size_ = 0;
     output_.clear();

@@ -2,6 +2,7 @@
 #pragma once
 
 #include <string>
+#include <utility>
 
 #include "base/byte_stream.h"
 #include "base/file_descriptor.h"
@@ -19,6 +20,8 @@ class SocketStream final : public ByteStream {
   void send_bytes();
   [[nodiscard]] bool has_unsent_bytes() const { return !output_.empty(); }
   [[nodiscard]] int get_descriptor() const { return socket_.get(); }
+  // The bytes that the kernel has taken since the last call.
+  std::uint64_t take_sent_byte_count() { return std::exchange(sent_byte_count_, 0); }
   // Empty unless a system call failed.
   [[nodiscard]] const std::string& get_failure() const { return failure_; }
 
@@ -41,6 +44,7 @@ class SocketStream final : public ByteStream {
   std::size_t input_end_ = 0;
   Buffer output_;
   std::size_t sent_size_ = 0;
+  std::uint64_t sent_byte_count_ = 0;
   bool should_close_ = false;
   bool has_peer_finished_ = false;
   std::string failure_;
