@@ -153,3 +153,12 @@ def test_cluster_up_reserves_the_ports_of_a_dead_server(testbed, monkeypatch, ad
     monkeypatch.setattr(ports, "PORT_RANGE", [int(server[address_name].split(":")[1])] * 1000)
     with pytest.raises(RuntimeError, match="no free port"):
         ports.reserve_port()
+
+
+def test_metrics_count_the_bytes_between_servers_and_zones(testbed):
+    cluster = LocalCluster(testbed, 3, "--zones", 3)
+    cluster.save_files(cluster.servers[0], truck_count=3)
+    cluster.wait_for_stored_bytes(cluster.servers, 3 * 3 * FILE_SIZE)
+    for name in ("sent_bytes_total", "cross_zone_sent_bytes_total"):
+        total = sum(cluster.read_metric(server, f"cluster_{name}") for server in cluster.servers)
+        assert total >= 2 * 3 * FILE_SIZE
