@@ -36,7 +36,7 @@ In the study it reported 3,000 of 3,000 truncations with immediate regrowth and 
 - **No thread of its own.** Jobs that the event loop starts on `IN_MODIFY` keep the decisions in the simulation. With the link up, the rotation
   check lost 3 of 75,168 lines, all within limit A.
 - **Without a token, not every difference ends the generation.** A recorder that updates its header would start a new copy of the whole file at each
-  write. Only a difference in the last 4 KiB counts as a truncation.
+  write. Only a difference in the last 4 KiB counts as a truncation, and [not every one](capture-overwrites-and-space.md#without-a-token).
 - **The token is tested for each type of file system when its first log opens,** since a mount below the spool can have another type. The test needs
   `O_TMPFILE`, so FAT takes the safe path.
 - **A log that a power loss has cut is not sent again.** By the study's rule 6, almost every power loss would have sent the whole log again, since the
@@ -69,6 +69,6 @@ durable headers, no journal, no lack of space, no hard links and no order of ver
 ## The limits, checked independently
 
 The check found the study's argument overstated. A read lease does delay `O_TRUNC` (2 s in its test), so A is inherent only while a writer has the file open.
-For B, a `copytruncate` copy in a readable `olddir` could be recovered, and a hard link would survive a deletion; the agent does neither, which is a
-trade-off and no limit. The deleted scripts `copytruncate_without_copy`, `killed_agent_loses_deleted_log` and `clean_stop_loses_log_without_space` still show their
+For B, a `copytruncate` copy in a readable `olddir` can be recovered, which the agent [now does](copies-outside-the-spool.md). A hard link would survive
+a deletion, but [stops logrotate](bugs/killed_agent_loses_deleted_log.md). The deleted scripts `copytruncate_without_copy`, `killed_agent_loses_deleted_log` and `clean_stop_loses_log_without_space` still show their
 losses, now with gap records. Their replacements assert those records, and are therefore not as strict.

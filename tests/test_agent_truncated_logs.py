@@ -5,7 +5,6 @@ import hashlib
 import json
 import os
 import shutil
-import signal
 import sqlite3
 import struct
 import subprocess
@@ -16,6 +15,7 @@ import pytest
 from harness import compute_sha256, open_route, wait_until
 from harness.agents import Agent
 from harness.mounts import mount_ext4, mount_file_system
+from harness.namespaces import SEARCH_PATH, run_checked
 from harness.releases import get_previous_binary
 
 FOLLOW_RULE = 'rule = [{pattern = "engine.log", follow = true}]\n'
@@ -27,9 +27,13 @@ def wait_for_hashes(agent, contents):
     wait_until(lambda: set(agent.list_complete_hashes()) >= expected, "the saved logs")
 
 
+def list_log_versions(agent):
+    return [version for version in agent.list_versions()
+            if not version["name"].endswith((".gap", ".overwritten"))]
+
+
 def count_stored_bytes(agent):
-    return sum(version["committed_offset"] for version in agent.list_versions()
-               if not version["name"].endswith(".gap"))
+    return sum(version["committed_offset"] for version in list_log_versions(agent))
 
 
 @pytest.mark.parametrize("rotation", ["truncation", "truncation_after_kill", "copy_in_spool",
@@ -92,12 +96,10 @@ def test_bytes_that_a_suspended_agent_cannot_read_have_a_gap_record(testbed):
         writer.write(b"first")
         agent.start()
         agent.wait_for_commit()
-        agent.process.popen.send_signal(signal.SIGSTOP)
-        os.waitid(os.P_PID, agent.process.popen.pid, os.WSTOPPED | os.WNOWAIT)
-        writer.write(b" lost")
-        writer.truncate(0)
-        writer.write(b"first and longer")
-        agent.process.popen.send_signal(signal.SIGCONT)
+        with agent.suspend_process():
+            writer.write(b" lost")
+            writer.truncate(0)
+            writer.write(b"first and longer")
         agent.wait_for_log('saved "engine.log" ')
         assert agent.fetch_text("engine.log") == "first"
         assert agent.list_gap_records("engine.log") == [{"size": 5, "cause": "truncation"}]
@@ -224,7 +226,7 @@ def test_log_with_an_updated_header_and_its_copy_are_saved_once(testbed):
     agent = Agent(open_route(testbed), FOLLOW_RULE)
     path = agent.spool / "engine.log"
     with path.open("wb", buffering=0) as writer:
-        writer.write(os.urandom(5000))
+        writer.write(b"x" * 16 + os.urandom(4984))
         agent.start()
         agent.wait_for_commit()
         for _ in range(20):
@@ -237,6 +239,8 @@ def test_log_with_an_updated_header_and_its_copy_are_saved_once(testbed):
         wait_for_hashes(agent, [content])
         wait_until(lambda: agent.list_files() == {"engine.log"}, "the removal of the copy")
         assert count_stored_bytes(agent) == 5000 + len(content)
+        agent.wait_for_log('saved "engine.log.overwritten" ')
+        assert agent.fetch_joined_versions("engine.log.overwritten") == "x" * 16
 
 
 def test_database_that_is_cleared_repeatedly_is_saved_once(testbed):
@@ -253,15 +257,18 @@ def test_database_that_is_cleared_repeatedly_is_saved_once(testbed):
                                 ("delete from events", [()])):
             database.executemany(statement, rows)
             database.commit()
-            wait_until(lambda: agent.read_captures()[0][:4096] == path.read_bytes()[:4096],
-                       "the updated capture")
+            agent.wait_for_capture(path.read_bytes())
     database.close()
     expected = (compute_sha256(path), path.stat().st_size)
     path.rename(agent.spool / "engine.log.1")
     agent.wait_until_empty()
-    assert agent.list_complete_hashes() == [expected[0]]
+    assert [version["sha256"] for version in list_log_versions(agent) if version["complete"]] == [
+        expected[0]]
+    [overwritten_size] = [version["committed_offset"] for version in agent.list_versions()
+                          if version["name"] == "engine.log.overwritten"]
+    assert overwritten_size <= expected[1]
     # Its first transaction can append before it updates the header.
-    assert len(agent.list_versions()) == 2
+    assert len(list_log_versions(agent)) == 2
     assert first_size + expected[1] <= count_stored_bytes(agent) <= 2 * expected[1]
 
 
@@ -288,9 +295,46 @@ def test_copies_continue_logs_without_o_append_after_a_restart(testbed):
     assert count_stored_bytes(agent) == sum(map(len, contents))
 
 
-@pytest.mark.xfail(strict=True, raises=AssertionError,
-                   reason="journal/bugs/copytruncate_during_upgrade_leaves_partial_version.md")
-def test_copy_continues_a_log_of_the_previous_release(testbed):
+@pytest.mark.parametrize("options", ["copytruncate", "copytruncate\ncompress", "renamecopy"])
+def test_copy_outside_the_spool_continues_a_log_after_a_stop(testbed, options):
+    agent = Agent(open_route(testbed), FOLLOW_RULE)
+    path = agent.spool / "engine.log"
+    old_directory = testbed.make_path("old")
+    old_directory.mkdir()
+    config_path = testbed.make_path("logrotate.conf")
+    config_path.write_text(f"{path} {{\nrotate 9\nolddir {old_directory}\n{options}\n}}\n")
+    config_path.chmod(0o644)
+    with path.open("ab", buffering=0) as writer:
+        writer.write(b"sent")
+        agent.start()
+        agent.wait_for_commit()
+        agent.process.stop()
+        writer.write(b" unsent")
+    run_checked([shutil.which("logrotate", path=SEARCH_PATH), "--force",
+                 "--state", testbed.make_path("logrotate.state"), config_path])
+    agent.start()
+    agent.wait_for_log('saved "engine.log" ')
+    assert agent.fetch_text("engine.log") == "sent unsent"
+    assert count_stored_bytes(agent) == len("sent unsent")
+    assert len(os.listdir(old_directory)) == 1
+
+
+@pytest.mark.parametrize("options", [[], ["--remove"], ["--zero"]])
+def test_unsent_lines_survive_shred(testbed, options):
+    agent = Agent(open_route(testbed), FOLLOW_RULE)
+    agent.start()
+    agent.run_control("pause")
+    content = os.urandom(50_000).hex().encode()
+    (agent.spool / "engine.log").write_bytes(content)
+    agent.wait_for_capture(content)
+    run_checked(["shred", *options, agent.spool / "engine.log"])
+    agent.run_control("resume")
+    wait_for_hashes(agent, [content])
+    assert agent.list_gap_records("engine.log")[0]["size"] == len(content)
+
+
+@pytest.mark.parametrize("rotation", ["copytruncate", "renamecopy"])
+def test_copy_continues_a_log_of_the_previous_release(testbed, rotation):
     agent = Agent(open_route(testbed), FOLLOW_RULE)
     new_binary, testbed.binary = testbed.binary, get_previous_binary()
     with (agent.spool / "engine.log").open("ab", buffering=0) as writer:
@@ -301,13 +345,14 @@ def test_copy_continues_a_log_of_the_previous_release(testbed):
         testbed.binary = new_binary
         (agent.spool / "engine.log.1").write_text("sent unsent")
         writer.truncate(0)
+    if rotation == "renamecopy":
+        (agent.spool / "engine.log").unlink()
     agent.start()
     wait_for_hashes(agent, [b"sent unsent"])
     assert agent.fetch_text("engine.log") == "sent unsent"
+    assert count_stored_bytes(agent) == len("sent unsent")
 
 
-@pytest.mark.xfail(strict=True, raises=AssertionError,
-                   reason="journal/bugs/late_capture_of_updates.md")
 def test_update_of_a_large_log_survives_a_truncation(testbed):
     agent = Agent(open_route(testbed), FOLLOW_RULE)
     path = agent.spool / "engine.log"
@@ -317,12 +362,11 @@ def test_update_of_a_large_log_survives_a_truncation(testbed):
         agent.start()
         agent.wait_for_capture(content)
         # The agent sees the update and the append as one modification.
-        agent.process.popen.send_signal(signal.SIGSTOP)
-        os.waitid(os.P_PID, agent.process.popen.pid, os.WSTOPPED | os.WNOWAIT)
-        os.pwrite(writer.fileno(), b"update", 30 << 20)
-        writer.write(b"line")
-        agent.process.popen.send_signal(signal.SIGCONT)
-        wait_until(lambda: agent.read_captures()[0].endswith(b"line"), "the capture")
+        with agent.suspend_process():
+            os.pwrite(writer.fileno(), b"update", 30 << 20)
+            writer.write(b"line")
+        wait_until(lambda: any(capture.endswith(b"line") for capture in agent.read_captures()),
+                   "the capture")
         time.sleep(0.25)  # The promised delay.
         expected_hash = compute_sha256(path)
         writer.truncate(0)

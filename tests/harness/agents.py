@@ -4,8 +4,9 @@ import contextlib
 import json
 import os
 import shutil
+import signal
 import time
-from collections.abc import Iterable
+from collections.abc import Iterable, Iterator
 from pathlib import Path
 from typing import Any
 
@@ -47,6 +48,16 @@ class Agent:
             "agent", "--spool-dir", self.spool, "--state-dir", self.state_directory,
             "--config", self.config_path, *arguments, credentials=self.credentials, **options)
         return self.process
+
+    @contextlib.contextmanager
+    def suspend_process(self) -> Iterator[None]:
+        """The agent sees all changes of the block as one."""
+        self.process.popen.send_signal(signal.SIGSTOP)
+        os.waitid(os.P_PID, self.process.pid, os.WSTOPPED | os.WNOWAIT)
+        try:
+            yield
+        finally:
+            self.process.popen.send_signal(signal.SIGCONT)
 
     def wait_for_log(self, text: str, timeout_s: float = 60) -> None:
         self.process.wait_for_log(text, timeout_s)

@@ -26,3 +26,12 @@ def mount_ext4(testbed: Testbed, directory: Path, *mkfs_arguments: object) -> Pa
     image = testbed.make_path("disk.img")
     run_checked([shutil.which("mkfs.ext4", path=SEARCH_PATH), "-q", *mkfs_arguments, image, "32M"])
     return mount_file_system(testbed, directory, "-o", "loop", image)
+
+
+def mount_exfat(testbed: Testbed, directory: Path) -> Path:
+    """Mounts a new file system of 64 MiB through FUSE, which needs no driver in the kernel."""
+    image = testbed.make_path("disk.img")
+    with image.open("wb") as file:
+        file.truncate(64 << 20)
+    run_checked([shutil.which("mkfs.exfat", path=SEARCH_PATH), image])
+    return mount_file_system(testbed, directory, "-t", "exfat-fuse", "-o", "loop", image)

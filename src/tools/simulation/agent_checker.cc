@@ -9,6 +9,16 @@ constexpr std::uint64_t kUnsealedSizeBound = kGibibyte;
 
 bool is_gap_record(const upload::VersionKey& key) { return key.name.ends_with(".gap"); }
 
+bool has_overwritten_bytes(const upload::VersionKey& key) {
+  return key.name.find(".overwritten") != std::string::npos;
+}
+
+// 0 if the upload has no required order.
+std::uint64_t find_instance_number(const upload::VersionKey& key,
+                                   const std::vector<const FileInstance*>& instances) {
+  return instances.size() == 1 && !has_overwritten_bytes(key) ? instances.front()->number : 0;
+}
+
 }  // namespace
 
 void AgentChecker::add_attempt(const ingest::OpenRequest& open) {
@@ -19,8 +29,9 @@ void AgentChecker::add_attempt(const ingest::OpenRequest& open) {
   for (const FileInstance& instance : spool_.get_instances()) {
     // A superseded log that has left the spool takes this suffix.
     const std::string& name = open.key.name;
-    if (instance.names.contains(name.ends_with(".deleted") ? name.substr(0, name.find(".log") + 4)
-                                                           : name) &&
+    if (instance.names.contains(name.ends_with(".deleted") || has_overwritten_bytes(open.key)
+                                    ? name.substr(0, name.find(".log") + 4)
+                                    : name) &&
         instance.modification_times_ns.contains(open.modification_time_ns)) {
       instances.push_back(&instance);
     }
@@ -34,7 +45,7 @@ void AgentChecker::add_attempt(const ingest::OpenRequest& open) {
   uploads.push_back({.interval = {instances.empty() ? TimePoint() : instances.front()->appeared_at},
                      .version = to_version(open.key),
                      .size = kUnsealedSizeBound,
-                     .instance_number = instances.size() == 1 ? instances.front()->number : 0,
+                     .instance_number = find_instance_number(open.key, instances),
                      .may_complete = false});
 }
 
@@ -52,13 +63,15 @@ void AgentChecker::handle_open(const ingest::OpenRequest& open) {
   world_.get_history().uploads[attempt.history_index].sha256 = to_hex(*open.expected_sha256);
 }
 
-bool AgentChecker::match_seal(const FileInstance& instance, Bytes bytes, Attempt& attempt) const {
+bool AgentChecker::match_seal(const FileInstance& instance, const upload::VersionKey& key,
+                              Bytes bytes, Attempt& attempt) const {
   if (!LogChecker::is_log(instance)) {
     return std::ranges::any_of(instance.contents, [&](const Buffer& content) {
       return to_string_view(content).starts_with(to_string_view(bytes));
     });
   }
-  const std::optional<std::size_t> offset = log_checker_.find_offset(instance, bytes);
+  const std::optional<std::size_t> offset =
+      log_checker_.find_offset(instance, bytes, has_overwritten_bytes(key));
   if (offset) attempt.log_ranges[&instance] = {*offset, {bytes.begin(), bytes.end()}};
   return offset.has_value();
 }
@@ -74,7 +87,7 @@ void AgentChecker::handle_seal(const CommitReport& attempt, const upload::Seal& 
   record.seal = seal;
   const std::optional<Bytes> bytes = world_.get_files().find_sealed_content(attempt.key, seal);
   std::erase_if(record.instances, [&](const FileInstance* instance) {
-    return !bytes || !match_seal(*instance, *bytes, record);
+    return !bytes || !match_seal(*instance, attempt.key, *bytes, record);
   });
   if (record.instances.empty() && !is_gap_record(attempt.key)) {
     world_.report_violation(
@@ -86,7 +99,8 @@ void AgentChecker::handle_seal(const CommitReport& attempt, const upload::Seal& 
   upload.sealed_at = std::min(upload.sealed_at, world_.get_time());
   upload.size = seal.size;
   upload.sha256 = to_hex(seal.sha256);
-  if (record.instances.size() == 1) upload.instance_number = record.instances.front()->number;
+  if (record.instances.size() == 1)
+    upload.instance_number = find_instance_number(attempt.key, record.instances);
 }
 
 void AgentChecker::handle_completion(const CommitReport& report) {
@@ -156,7 +170,9 @@ void AgentChecker::check_deletion(const std::string& path, const SpoolInode& ino
              (attempt.seal == seal && inode.instance->names.contains(key.second.name) &&
               instance->modification_times_ns.contains(inode.stat.modification_time_ns));
     };
-    if (!attempt.seal || std::ranges::none_of(attempt.instances, is_same_file)) continue;
+    if (!attempt.seal || has_overwritten_bytes(key.second) ||
+        std::ranges::none_of(attempt.instances, is_same_file))
+      continue;
     const auto range = attempt.log_ranges.find(inode.instance);
     const bool is_match =
         attempt.seal == seal || (is_saved_log && range != attempt.log_ranges.end() &&

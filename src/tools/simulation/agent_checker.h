@@ -44,7 +44,8 @@ class AgentChecker final : public StreamObserver {
 
   void add_attempt(const ingest::OpenRequest& open);
   // Whether `instance` has had the sealed `bytes`.
-  bool match_seal(const FileInstance& instance, Bytes bytes, Attempt& attempt) const;
+  bool match_seal(const FileInstance& instance, const upload::VersionKey& key, Bytes bytes,
+                  Attempt& attempt) const;
   [[nodiscard]] bool may_fork(const upload::VersionKey& key) const;
 
   World& world_;

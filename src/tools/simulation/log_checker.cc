@@ -71,6 +71,8 @@ void LogChecker::update_capturing() {
   }
   capture_start_time_ = kNever;
   followed_inodes_.clear();
+  for (auto& [number, log] : logs_)
+    log.has_lacked_space |= spool_.get_free_bytes() < kCaptureFreeBytes;
   if (!is_running_ || spool_.get_free_bytes() >= kReleaseFreeBytes) return;
   for (const auto& [path, inode] : spool_.get_files()) {
     if (inode->instance != nullptr && is_log(*inode->instance))
@@ -104,8 +106,8 @@ bool LogChecker::has_gap_record(const FileInstance& instance) const {
   });
 }
 
-std::optional<std::size_t> LogChecker::find_offset(const FileInstance& instance,
-                                                   Bytes bytes) const {
+std::optional<std::size_t> LogChecker::find_offset(const FileInstance& instance, Bytes bytes,
+                                                   bool may_mix_states) const {
   std::set<std::size_t> offsets{0};
   for (const std::size_t size : instance.cut_sizes) {
     for (std::size_t count = 0; count <= kMaxCoincidenceSize; ++count) offsets.insert(size + count);
@@ -118,7 +120,7 @@ std::optional<std::size_t> LogChecker::find_offset(const FileInstance& instance,
     }
   }
   // Only a closed log is compared whole, so a version with a gap record may lack some updates.
-  if (!has_gap_record(instance)) return std::nullopt;
+  if (!may_mix_states && !has_gap_record(instance)) return std::nullopt;
   for (const std::size_t offset : offsets) {
     std::size_t index = 0;
     const auto has_byte = [&](const Buffer& content) {
@@ -159,8 +161,7 @@ bool LogChecker::is_byte_saved(const Log& log, std::size_t state_index, std::siz
     }
     truncation_time = kNever;
     const auto has_byte = [&](const LogRange& version) {
-      return offset >= version.offset && offset - version.offset < version.bytes.size() &&
-             version.bytes[offset - version.offset] == state.content[offset];
+      return version.has_byte(offset, state.content[offset]);
     };
     if (std::ranges::any_of(log.versions, has_byte)) return true;
   }
@@ -192,11 +193,30 @@ bool LogChecker::was_finished(const FileInstance& instance) const {
   return false;
 }
 
+std::optional<std::size_t> LogChecker::find_lost_first_byte(const Log& log,
+                                                            const Promise& promise) const {
+  const Buffer& content = log.states[promise.state_index].content;
+  for (std::size_t offset = 0; offset < promise.size && !log.has_lacked_space; ++offset) {
+    const auto has_byte = [&](const LogRange& version) {
+      return version.has_byte(offset, content[offset]);
+    };
+    const auto has_other_byte = [&](const State& state) {
+      return state.time <= promise.start_time + timing_.capture_delay &&
+             offset < state.content.size() && state.content[offset] != content[offset];
+    };
+    if (content[offset] != 0 && std::ranges::none_of(log.versions, has_byte) &&
+        std::ranges::none_of(log.states, has_other_byte))
+      return offset;
+  }
+  return std::nullopt;
+}
+
 void LogChecker::check_losses() {
   for (auto& [number, log] : logs_) {
     const FileInstance& instance = spool_.get_instances()[number - 1];
     for (const Promise& promise : std::exchange(log.promises, {})) {
-      const auto offset = find_lost_byte(instance, promise.state_index, promise.size);
+      auto offset = find_lost_byte(instance, promise.state_index, promise.size);
+      if (!offset && instance.contents.size() > 1) offset = find_lost_first_byte(log, promise);
       if (!offset) continue;
       return world_.report_violation(fmt::format(
           "{} has lost offset={} of instance {}, which it could read from {:.6f} s for {:.3f} s",

@@ -10,6 +10,10 @@ struct LogRange {
   std::size_t offset = 0;
   Buffer bytes;
 
+  [[nodiscard]] bool has_byte(std::size_t log_offset, std::uint8_t byte) const {
+    return log_offset >= offset && log_offset - offset < bytes.size() &&
+           bytes[log_offset - offset] == byte;
+  }
   // Both have the same bytes wherever they overlap, but for the trailing zeros of `content`.
   [[nodiscard]] bool is_consistent(Bytes content) const;
 };
@@ -41,8 +45,8 @@ class LogChecker {
     gap_times_ns_.insert(modification_time_ns);
   }
   // The offset at which a version of `instance` may have `bytes`, if there is one.
-  [[nodiscard]] std::optional<std::size_t> find_offset(const FileInstance& instance,
-                                                       Bytes bytes) const;
+  [[nodiscard]] std::optional<std::size_t> find_offset(const FileInstance& instance, Bytes bytes,
+                                                       bool may_mix_states) const;
   void add_complete_version(const FileInstance& instance, LogRange range);
   // Whether complete versions have all of `content` but its trailing zeros.
   [[nodiscard]] bool has_saved_bytes(const FileInstance& instance, Bytes content) const;
@@ -66,6 +70,7 @@ class LogChecker {
     std::vector<State> states;
     std::vector<Promise> promises;
     std::vector<LogRange> versions;
+    bool has_lacked_space = false;
   };
 
   void update_capturing();
@@ -77,6 +82,9 @@ class LogChecker {
   [[nodiscard]] std::optional<std::size_t> find_lost_byte(const FileInstance& instance,
                                                           std::size_t state_index,
                                                           std::size_t size) const;
+  // Of a nonzero byte that was the first at its offset. No update excuses its loss.
+  [[nodiscard]] std::optional<std::size_t> find_lost_first_byte(const Log& log,
+                                                                const Promise& promise) const;
 
   World& world_;
   const SimulatedSpool& spool_;

@@ -176,7 +176,8 @@ TEST_F(VersionScheduleTest, RotatedLogIsUpdatedWhileItsSuccessorUploads) {
   content.resize(6000, 'c');
   rewrite_rotated_log(content);
   ASSERT_TRUE(wait_for_uploads());
-  EXPECT_THAT(get_agent().get_checker().get_keys(), testing::SizeIs(3));
+  EXPECT_THAT(get_agent().get_checker().get_keys(), testing::SizeIs(4));
+  expect_latest_size(first_, 5000, "engine.log.overwritten");
 }
 
 // Its captured bytes complete their version, and the new content is an ordinary file.

@@ -4,6 +4,9 @@
 
 #include <algorithm>
 
+#include "truck/agent/core/spool_path.h"
+#include "upload/protocol/protocol.h"
+
 namespace haul::agent {
 namespace {
 
@@ -37,6 +40,11 @@ std::optional<Bytes> decode_frame(Bytes bytes) {
 
 std::string make_capture_path(std::uint64_t id) {
   return fmt::format("{}{:016x}", kCaptureDirectory, id);
+}
+
+std::string make_derived_name(const std::string& log_name, std::string_view suffix) {
+  const std::string name = get_directory(log_name) + add_suffix(get_base_name(log_name), suffix);
+  return name.size() <= upload::kMaxNameSize ? name : get_base_name(name);
 }
 
 Expected<std::shared_ptr<WritableFile>> create_private_file(SpoolFileSystem& spool,

@@ -11,7 +11,7 @@
 namespace haul::agent {
 
 // Why a log may have had bytes after those of its generation.
-enum class GapCause : std::uint8_t { kNone, kTruncation, kAgentStop, kReboot };
+enum class GapCause : std::uint8_t { kNone, kTruncation, kAgentStop, kReboot, kOverwrite };
 
 // A generation is the content of a log between its creation or truncation and its end. Fields are
 // only appended; see base/tagged_codec.h.
@@ -42,11 +42,21 @@ struct CaptureHeader {
   bool is_gap_saved = false;
   bool has_unknown_order = false;  // It has started after the rotation of its file.
   std::uint64_t lost_size = 0;     // Of the uncaptured bytes that it had when it ended.
+  // Its source has ended the previous generation by an overwrite.
+  bool follows_overwrite = false;
+  // It is no log, but has the first content of the log named `path`, which was updated in place.
+  bool has_overwritten_bytes = false;
+
+  // The name that selects its rule.
+  [[nodiscard]] const std::string& get_log_name() const {
+    return has_overwritten_bytes ? path : name;
+  }
 
   HAUL_FIELDS(id, number, name, path, moved_path, stat, source_stat, creation_time_ns,
               first_modification_time_ns, start_offset, prefix_state, captured_size,
               uncaptured_state, written_back_size, is_updated, is_source_short, is_complete,
-              has_ended, gap_cause, is_gap_saved, has_unknown_order, lost_size)
+              has_ended, gap_cause, is_gap_saved, has_unknown_order, lost_size, follows_overwrite,
+              has_overwritten_bytes)
   bool operator==(const CaptureHeader&) const = default;
 };
 
@@ -66,6 +76,8 @@ Buffer encode_frame(Bytes payload);
 std::optional<Bytes> decode_frame(Bytes bytes);
 
 std::string make_capture_path(std::uint64_t id);
+// The upload name of a file that accompanies the log `log_name`.
+std::string make_derived_name(const std::string& log_name, std::string_view suffix);
 // Blocks. Creates the directory too.
 Expected<std::shared_ptr<WritableFile>> create_private_file(SpoolFileSystem& spool,
                                                             CaptureFileSystem& captures,

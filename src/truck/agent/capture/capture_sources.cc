@@ -93,6 +93,9 @@ void CaptureTable::release_source(Generation& generation) {
       .log_name = state.is_in_spool ? header.path : header.name,
       .creation_time_ns = std::max(generation.intact_system_time.count(), header.creation_time_ns)};
   candidate.start_time_ns = candidate.creation_time_ns;
+  candidate.follows_overwrite = state.is_overwritten;
+  // What has replaced a log outside the spool is saved, but not as a version of that log.
+  candidate.is_superseded = state.is_overwritten && !state.is_in_spool;
   next_match_time_ = {};
   if (state.is_in_spool && (header.path != header.name || !has_room())) {
     observer_->request_observation(header.path);

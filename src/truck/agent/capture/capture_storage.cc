@@ -4,6 +4,8 @@
 #include <algorithm>
 
 #include "truck/agent/capture/capture_table.h"
+#include "truck/agent/core/spool_path.h"
+#include "truck/agent/state/backup_path.h"
 
 namespace haul::agent {
 namespace {
@@ -31,11 +33,35 @@ bool needs_sync(const Generation& generation) {
           published->captured_size != header.captured_size);
 }
 
+// A complete backup of a deleted log continues its record as an ordinary file.
+bool has_backup(SpoolFileSystem& spool, const FileRecord& record) {
+  const auto entries = spool.list_directory(get_directory(record.name));
+  return entries && std::ranges::any_of(*entries, [&](const DirectoryEntry& entry) {
+           return is_backup_path(entry.base_name, record) ||
+                  is_backup_path(get_restored_name(entry.base_name), record);
+         });
+}
+
+// Of a generation whose bytes are all uncaptured. The hash then identifies the log or its copy.
+CaptureHeader make_uncaptured_header(const FileRecord& record) {
+  CaptureHeader header{.name = record.name,
+                       .path = record.path,
+                       .moved_path = record.moved_path,
+                       .stat = record.stat,
+                       .creation_time_ns = record.stat.birth_time_ns,
+                       .first_modification_time_ns = record.stat.modification_time_ns,
+                       .uncaptured_state = record.hashed_state.value()};
+  header.stat.size = header.uncaptured_state.byte_count;
+  if (!record.is_truncated) header.source_stat = record.stat;
+  return header;
+}
+
 }  // namespace
 
 struct CaptureTable::LoadResult {
   Expected<std::vector<std::shared_ptr<CaptureFile>>> captures;
   std::vector<std::pair<OpenLog, FileStat>> logs;
+  std::vector<FileRecord> uncaptured_records;  // Of partly sent logs, as release 0.2 leaves them.
   std::vector<std::string> erased_paths;
   VolumeIdentity volume;
   std::uint64_t device = 0;
@@ -64,15 +90,22 @@ void CaptureTable::start_loading() {
         result.captures = journal->load_captures(spool, *settings.captures, settings.boot_id,
                                                  result.erased_paths);
         std::vector<LogLocation> locations;
+        std::set<std::string> captured_names;
         for (const auto& capture :
              result.captures.value_or(decltype(result.captures)::value_type{})) {
           const CaptureHeader header = capture->get_header();
+          captured_names.insert(header.name);
           if (!header.source_stat || (header.is_complete && header.path != header.name)) continue;
           locations.push_back({header.name, header.path, header.moved_path, *header.source_stat});
         }
         if (recover_logs && logs.empty()) logs = recover_logs(std::move(locations), records);
         for (const OpenLog& log : logs)
           result.logs.emplace_back(log, log.file->read_stat().value_or(FileStat{}));
+        std::ranges::copy_if(
+            records, std::back_inserter(result.uncaptured_records), [&](const FileRecord& record) {
+              return record.hashed_state && record.hashed_state->byte_count > 0 &&
+                     !captured_names.contains(record.name) && !has_backup(spool, record);
+            });
         return result;
       },
       std::bind_front(&CaptureTable::finish_loading, this));
@@ -93,14 +126,18 @@ void CaptureTable::finish_loading(LoadResult result) {
     cleanup_time_ = kNever;
   }
   for (const std::shared_ptr<CaptureFile>& capture : *result.captures) {
-    GenerationState state{capture->get_header(), capture};
-    state.header.stat.device = device_;
-    next_number_ = state.header.number + 1;
-    context_.volumes.handle_file(make_capture_path(state.header.id));
-    Generation& generation = add_generation(std::move(state));
-    observer_->handle_generation(generation);
-    if (generation.get_header().source_stat)
-      observer_->request_observation(generation.get_header().path);
+    next_number_ = capture->get_header().number + 1;
+    add_stored_generation({capture->get_header(), capture});
+  }
+  for (const FileRecord& record : result.uncaptured_records) {
+    // An absent volume claims its records.
+    if (!context_.store.get_state().records.contains(record.number) ||
+        context_.instances.is_claimed(record.number) || !has_room())
+      continue;
+    CaptureHeader header = make_uncaptured_header(record);
+    header.id = context_.random.draw_u64();
+    header.number = next_number_++;
+    add_stored_generation({std::move(header)}, record.number);
   }
   for (const auto& [log, stat] : result.logs) {
     candidates_.push_back({.path = log.path,

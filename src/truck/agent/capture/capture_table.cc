@@ -4,8 +4,6 @@
 
 #include <algorithm>
 
-#include "truck/agent/core/spool_path.h"
-
 namespace haul::agent {
 namespace {
 
@@ -20,9 +18,10 @@ constexpr Duration kWritebackTime = 1min;
 constexpr std::string_view kGapSuffix = ".gap";
 
 std::string_view to_string(GapCause cause) {
-  return cause == GapCause::kTruncation ? "truncation"
-         : cause == GapCause::kReboot   ? "reboot"
-                                        : "agent_stop";
+  return cause == GapCause::kTruncation  ? "truncation"
+         : cause == GapCause::kOverwrite ? "overwrite"
+         : cause == GapCause::kReboot    ? "reboot"
+                                         : "agent_stop";
 }
 
 }  // namespace
@@ -46,7 +45,7 @@ CaptureSettings CaptureTable::make_settings() const {
   return {config.file_system,          config.capture_file_system,
           environment_.boot_id,        volume_id_,
           config.spool.min_free_bytes, config.spool.detects_writers,
-          context_.expendable_bytes};
+          context_.expendable_bytes,   config.find_copies};
 }
 
 void CaptureTable::process(TimePoint now) {
@@ -77,6 +76,17 @@ Generation& CaptureTable::add_generation(GenerationState state, std::string text
   return generation;
 }
 
+void CaptureTable::add_stored_generation(GenerationState state,
+                                         std::optional<std::uint64_t> record_number) {
+  state.header.stat.device = device_;
+  if (state.capture) context_.volumes.handle_file(make_capture_path(state.header.id));
+  Generation& generation = add_generation(std::move(state));
+  generation.record_number = record_number;
+  observer_->handle_generation(generation);
+  if (generation.get_header().source_stat)
+    observer_->request_observation(generation.get_header().path);
+}
+
 void CaptureTable::start_generation(const SourceCandidate& candidate, std::uint64_t start_offset) {
   FileStat stat = candidate.stat;
   if (candidate.file) stat.birth_time_ns = candidate.start_time_ns.value_or(stat.birth_time_ns);
@@ -90,8 +100,10 @@ void CaptureTable::start_generation(const SourceCandidate& candidate, std::uint6
                       candidate.creation_time_ns.value_or(candidate.stat.birth_time_ns),
                   .first_modification_time_ns = candidate.stat.modification_time_ns,
                   .start_offset = start_offset,
+                  .is_updated = candidate.follows_overwrite,
                   .has_unknown_order =
-                      candidate.is_superseded || candidate.path != candidate.log_name},
+                      candidate.is_superseded || candidate.path != candidate.log_name,
+                  .follows_overwrite = candidate.follows_overwrite},
        .source = candidate.file,
        .version = {candidate.stat},
        .is_in_spool = true});
@@ -109,10 +121,8 @@ void CaptureTable::add_gap_record(Generation& generation) {
   const CaptureHeader& log = generation.get_header();
   const std::string text = fmt::format("{{\"size\":{},\"cause\":\"{}\"}}\n",
                                        log.stat.size + log.lost_size, to_string(log.gap_cause));
-  const std::string name =
-      get_directory(log.name) + add_suffix(get_base_name(log.name), kGapSuffix);
   CaptureHeader header{.id = ~log.id,
-                       .name = name.size() <= upload::kMaxNameSize ? name : get_base_name(name),
+                       .name = make_derived_name(log.name, kGapSuffix),
                        .stat = log.stat,
                        .first_modification_time_ns = log.first_modification_time_ns,
                        .is_complete = true,
@@ -158,14 +168,18 @@ void CaptureTable::update_generation(Generation& generation) {
       !header.is_gap_saved && generation.gap_record == nullptr)
     add_gap_record(generation);
   if (generation.awaits_source()) {
-    if (may_end_generation(generation))
-      run_job(generation, JobPurpose::kCompare, &LogReader::end_generation);
-    return;
+    if (!may_end_generation(generation)) return;
+    return run_job(
+        generation, JobPurpose::kCompare,
+        [settings = make_settings()](LogReader& reader) { reader.end_generation(settings); },
+        [this, &generation] { request_poll(generation); });
   }
   if (header.has_ended || (is_stopping_ && generation.pending_poll_count == 0)) return;
   const bool has_new_bytes =
       generation.was_written || (generation.state.is_behind && !generation.state.error);
-  const TimePoint read_time = has_new_bytes ? generation.read_time + kMinReadInterval : kNever;
+  TimePoint read_time = has_new_bytes ? generation.read_time + kMinReadInterval : kNever;
+  if (generation.state.unscanned_size > 0 && !generation.state.error)
+    read_time = std::min(read_time, generation.get_scan_budget().get_next_scan_time());
   if (now >= std::min(read_time, generation.next_poll_time))
     return read_log(generation, now >= generation.next_poll_time);
   schedule_update(std::min(read_time, generation.next_poll_time));
@@ -209,7 +223,11 @@ void CaptureTable::read_log(Generation& generation, bool is_poll) {
       .probes_writers = is_settled || (is_poll && generation.is_rotated()),
       .settled_version = is_settled ? std::optional(state.version) : std::nullopt,
       .other_path = generation.other_path,
-      .written_back_size = generation.written_back_size};
+      .written_back_size = generation.written_back_size,
+      .may_scan_growing_log = now >= generation.growing_log_budget.get_next_scan_time(),
+      .may_scan_updated_log = now >= generation.updated_log_budget.get_next_scan_time(),
+      .may_have_dirty_pages = is_poll && now < generation.modification_time + kWritebackTime,
+      .spare_id = context_.random.draw_u64()};
   run_job(
       generation, is_settled && !state.is_verified ? JobPurpose::kCompare : JobPurpose::kRead,
       [settings = make_settings(), request](LogReader& reader) {
@@ -218,6 +236,9 @@ void CaptureTable::read_log(Generation& generation, bool is_poll) {
       [this, &generation, is_poll, now, system_time = environment_.read_system_time(),
        was_rotated = generation.is_rotated()] {
         generation.read_time = now;
+        if (generation.state.scanned_size > 0)
+          generation.get_scan_budget().record_scan(now, context_.now,
+                                                   generation.state.scanned_size);
         if (generation.pending_poll_count > 0) --generation.pending_poll_count;
         if (generation.is_removed) return;
         if (generation.state.released_file) return release_source(generation);
@@ -253,6 +274,8 @@ void CaptureTable::apply_state(Generation& generation, GenerationState state) {
   generation.error_time = new_state.error ? std::min(generation.error_time, now) : kNever;
   if (new_state.is_verified != old_state.is_verified || !new_state.source)
     generation.notify_transfer();
+  if (const std::shared_ptr<CaptureFile> capture = generation.reader->take_overwritten_capture())
+    add_stored_generation({capture->get_header(), capture});
   schedule_update();
 }
 

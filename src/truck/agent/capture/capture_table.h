@@ -73,6 +73,8 @@ class CaptureTable final : public Task {
   void start_loading();
   void finish_loading(LoadResult result);
   Generation& add_generation(GenerationState state, std::string text = {});
+  void add_stored_generation(GenerationState state,
+                             std::optional<std::uint64_t> record_number = {});
   void start_generation(const SourceCandidate& candidate, std::uint64_t start_offset = 0);
   void add_gap_record(Generation& generation);
   [[nodiscard]] bool has_room() const;

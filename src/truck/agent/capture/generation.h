@@ -5,6 +5,7 @@
 #include <set>
 
 #include "truck/agent/capture/log_reader.h"
+#include "truck/agent/capture/scan_budget.h"
 #include "truck/agent/spool/backlog.h"
 
 namespace haul::agent {
@@ -47,6 +48,8 @@ struct Generation {
   TimePoint sample_time;
   std::uint64_t sampled_size = 0;
   std::uint64_t written_back_size = 0;
+  ScanBudget growing_log_budget{4 * kMebibyte, /*time_divisor=*/50};
+  ScanBudget updated_log_budget{128 * kMebibyte, /*time_divisor=*/10};
 
   const Rule* rule = nullptr;                  // Null without a LogTransfer.
   std::optional<std::uint64_t> record_number;  // For the transfer after a reload.
@@ -58,6 +61,9 @@ struct Generation {
     if (change_handler) change_handler();
   }
   [[nodiscard]] const CaptureHeader& get_header() const { return state.header; }
+  ScanBudget& get_scan_budget() {
+    return state.suspects_update ? updated_log_budget : growing_log_budget;
+  }
   [[nodiscard]] bool is_rotated() const {
     return (!state.source && !is_opening) || !state.is_in_spool ||
            state.header.path != state.header.name;

@@ -11,6 +11,17 @@ Expected<> LogSource::read_bytes(std::uint64_t offset, MutableBytes output) cons
   return make_error(ErrorCause::kCancelled, "the log has lost its bytes at offset={}", offset);
 }
 
+Expected<> LogSource::visit_chunks(
+    std::uint64_t offset, std::uint64_t end_offset,
+    const std::function<Expected<>(std::uint64_t offset, Bytes bytes)>& visitor) const {
+  for (Buffer bytes; offset < end_offset; offset += bytes.size()) {
+    bytes.resize(std::min(kChunkSize, end_offset - offset));
+    HAUL_TRY(read_bytes(offset, bytes));
+    HAUL_TRY(visitor(offset, bytes));
+  }
+  return {};
+}
+
 void GenerationFile::set_parts(std::shared_ptr<CaptureFile> capture, LogSource source,
                                const CaptureHeader& header) {
   const std::scoped_lock lock(mutex_);

@@ -1,11 +1,14 @@
 // One generation of a log as the file that its upload reads.
 #pragma once
 
+#include <functional>
 #include <mutex>
 
 #include "truck/agent/capture/capture_file.h"
 
 namespace haul::agent {
+
+inline constexpr std::uint64_t kChunkSize = 256 * kKibibyte;
 
 // An open log or copy, from its `start_offset` on.
 struct LogSource {
@@ -15,6 +18,10 @@ struct LogSource {
 
   // Blocks. Fails with ErrorCause::kCancelled if the file has been truncated.
   [[nodiscard]] Expected<> read_bytes(std::uint64_t offset, MutableBytes output) const;
+  // The same for a range, in chunks of kChunkSize. It ends at the first failure of `visitor`.
+  [[nodiscard]] Expected<> visit_chunks(
+      std::uint64_t offset, std::uint64_t end_offset,
+      const std::function<Expected<>(std::uint64_t offset, Bytes bytes)>& visitor) const;
 };
 
 // Reads the capture, and then the source. A read fails with ErrorCause::kCancelled if the bytes

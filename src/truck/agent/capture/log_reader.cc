@@ -10,44 +10,24 @@
 namespace haul::agent {
 namespace {
 
-constexpr std::uint64_t kSampleSize = 4 * kKibibyte;
-constexpr std::uint64_t kChunkSize = 256 * kKibibyte;
 // Of one job, so that the upload of a large log starts soon.
 constexpr std::uint64_t kMaxAppendSize = 16 * kMebibyte;
 // How many zeros a search for the end of a preallocated log reads: after a write, and at a poll.
 constexpr std::uint64_t kNearSearchSize = 16 * kKibibyte;
 constexpr std::uint64_t kFarSearchSize = 4 * kMebibyte;
-// How many bytes are compared between two polls of a log that is updated in place.
-constexpr std::uint64_t kScanBudget = 8 * kMebibyte;
 constexpr std::uint64_t kMaxSpaceMargin = 512 * kMebibyte;
 constexpr std::uint64_t kSpaceMarginDivisor = 20;  // Of the capacity.
 constexpr unsigned kWriteBackoffPollCount = 60;
-
-tl::unexpected<Error> make_truncation_error() {
-  return make_error(ErrorCause::kCancelled, "the log was truncated");
-}
 
 // The end of the last nonzero byte, or 0.
 std::size_t find_nonzero_end(Bytes bytes) {
   return to_string_view(bytes).find_last_not_of('\0') + 1;
 }
 
-using ChunkVisitor = std::function<Expected<>(std::uint64_t offset, Bytes bytes)>;
-
-Expected<> visit_chunks(const LogSource& source, std::uint64_t offset, std::uint64_t end_offset,
-                        const ChunkVisitor& visitor) {
-  for (Buffer bytes; offset < end_offset; offset += bytes.size()) {
-    bytes.resize(std::min(kChunkSize, end_offset - offset));
-    HAUL_TRY(source.read_bytes(offset, bytes));
-    HAUL_TRY(visitor(offset, bytes));
-  }
-  return {};
-}
-
 Expected<Sha256State> hash_range(const LogSource& source, std::uint64_t offset,
                                  std::uint64_t end_offset) {
   Sha256State state;
-  HAUL_TRY(visit_chunks(source, offset, end_offset, [&](std::uint64_t, Bytes bytes) {
+  HAUL_TRY(source.visit_chunks(offset, end_offset, [&](std::uint64_t, Bytes bytes) {
     state.update(bytes);
     return Expected<>();
   }));
@@ -73,8 +53,10 @@ LogReader::LogReader(GenerationState state, std::shared_ptr<GenerationFile> file
 void LogReader::read_log(const CaptureSettings& settings, const ReadRequest& request) {
   state_.released_file.reset();
   state_.error.reset();
-  spool_ = settings.spool;
-  is_overwritten_ = false;
+  state_.is_overwritten = false;
+  state_.scanned_size = 0;
+  settings_ = settings;
+  spare_id_ = request.spare_id;
   Expected<> result = is_new_ ? open_source(settings, request) : Expected<>();
   if (result && request.is_poll) result = find_path(*settings.spool, request.other_path);
   const bool was_captured = header_.captured_size == header_.stat.size;
@@ -86,11 +68,11 @@ void LogReader::read_log(const CaptureSettings& settings, const ReadRequest& req
   if (!result && result.error().cause == ErrorCause::kCancelled) {
     if (!header_.is_source_short || header_.gap_cause != GapCause::kReboot)
       header_.source_stat.reset();
-    if (header_.gap_cause == GapCause::kNone) header_.gap_cause = GapCause::kTruncation;
+    if (header_.gap_cause == GapCause::kNone)
+      header_.gap_cause = state_.is_overwritten ? GapCause::kOverwrite : GapCause::kTruncation;
     header_.is_complete = false;
     std::ignore = find_path(*settings.spool, request.other_path);
-    // Outside the spool, the erased content would become the next version of the log.
-    if (state_.is_in_spool || !is_overwritten_) state_.released_file = state_.source;
+    state_.released_file = state_.source;
     return detach_source();
   }
   if (!result) {
@@ -181,20 +163,38 @@ Expected<> LogReader::update_content(const CaptureSettings& settings, const Read
   }
   const auto size = find_written_size(stat.size - header_.start_offset, request.is_poll);
   HAUL_TRY(size);
-  if (is_modified) {
-    unscanned_size_ = header_.captured_size;
-    suspects_update_ |= *size == header_.stat.size;
-  }
+  const std::uint64_t old_size = header_.captured_size;
+  state_.suspects_update = header_.is_updated || (is_modified && *size == header_.stat.size) ||
+                           (state_.suspects_update && state_.unscanned_size > 0);
   HAUL_TRY(append_bytes(*size, *usable_bytes, /*is_limited=*/true));
-  return scan_for_updates(request.is_poll);
+  if (old_size > 0 && (is_modified || (header_.is_updated && request.may_have_dirty_pages))) {
+    state_.unscanned_size = header_.captured_size;
+  } else if (state_.unscanned_size > 0) {
+    state_.unscanned_size += header_.captured_size - old_size;
+  }
+  return scan_for_updates(request);
 }
 
 // Captures stop at twice the margin above min_free_space, and give their space back at the margin.
 // Expendable files count as free space while half of min_free_space is left for their deletion.
+LogReader::CaptureSpace LogReader::read_capture_space() const {
+  const Expected<SpoolSpace> space = settings_.spool->read_space();
+  if (!space) return {};
+  const std::uint64_t margin =
+      std::min(kMaxSpaceMargin, space->capacity_bytes / kSpaceMarginDivisor);
+  const std::uint64_t writable_bytes =
+      space->free_bytes - std::min(space->free_bytes, settings_.min_free_bytes / 2);
+  const std::uint64_t available_bytes =
+      space->free_bytes + (writable_bytes > 0 ? settings_.expendable_bytes : 0);
+  const std::uint64_t spare_bytes =
+      available_bytes - std::min(available_bytes, settings_.min_free_bytes);
+  return {std::min(writable_bytes, spare_bytes - std::min(spare_bytes, 2 * margin)),
+          spare_bytes<margin, space->free_bytes> kChunkSize};
+}
+
 Expected<std::uint64_t> LogReader::adapt_to_space(const CaptureSettings& settings,
                                                   bool may_capture) {
-  const Expected<SpoolSpace> space = settings.spool->read_space();
-  const bool has_space = space && space->free_bytes > kChunkSize;
+  const auto [usable_bytes, is_exhausted, has_space] = read_capture_space();
   // The end of a shortage ends the backoff that it has caused.
   if (!std::exchange(has_space_, has_space) && has_space) remaining_backoff_count_ = 0;
   if (!state_.capture && remaining_backoff_count_ == 0) {
@@ -204,23 +204,12 @@ Expected<std::uint64_t> LogReader::adapt_to_space(const CaptureSettings& setting
     if (!capture && capture.error().cause != ErrorCause::kNotFound)
       remaining_backoff_count_ = kWriteBackoffPollCount;
   }
-  if (!state_.capture || !space) return 0;
-  const std::uint64_t margin =
-      std::min(kMaxSpaceMargin, space->capacity_bytes / kSpaceMarginDivisor);
-  const std::uint64_t writable_bytes =
-      space->free_bytes - std::min(space->free_bytes, settings.min_free_bytes / 2);
-  const std::uint64_t available_bytes =
-      space->free_bytes + (writable_bytes > 0 ? settings.expendable_bytes : 0);
-  const std::uint64_t spare_bytes =
-      available_bytes - std::min(available_bytes, settings.min_free_bytes);
+  if (!state_.capture) return 0;
   // After a kill, only the capture would have the bytes of a log that has left the spool.
-  if (header_.captured_size > 0 && (!may_capture || spare_bytes < margin) &&
-      is_source_at(header_.path)) {
+  if (header_.captured_size > 0 && (!may_capture || is_exhausted) && is_source_at(header_.path)) {
     HAUL_TRY(compare_all_bytes(0));
   }
   if (!may_capture || remaining_backoff_count_ > 0) return 0;
-  const std::uint64_t usable_bytes =
-      std::min(writable_bytes, spare_bytes - std::min(spare_bytes, 2 * margin));
   const std::uint64_t uncaptured_size = header_.stat.size - header_.captured_size;
   if (uncaptured_size > usable_bytes) return 0;
   if (uncaptured_size > 0) HAUL_TRY(compare_all_bytes(header_.stat.size));
@@ -268,48 +257,8 @@ Expected<std::uint64_t> LogReader::search_zeros(std::uint64_t offset, std::uint6
   return offset;
 }
 
-// No notification has the offset of a write. A log that only seems to grow gets one chunk per poll.
-Expected<> LogReader::scan_for_updates(bool is_poll) {
-  if (is_poll) scan_budget_ = kScanBudget;
-  unscanned_size_ = std::min(unscanned_size_, header_.captured_size);
-  std::uint64_t size = suspects_update_ || header_.is_updated ? scan_budget_
-                       : is_poll                              ? kChunkSize
-                                                              : 0;
-  size = std::min(size, unscanned_size_);
-  const auto patch_chunk = [this](std::uint64_t offset, Bytes bytes) -> Expected<> {
-    if (!source_.watch->has_token()) HAUL_TRY(check_samples());
-    return patch_bytes(offset, bytes);
-  };
-  while (size > 0) {
-    if (scan_offset_ >= header_.captured_size) scan_offset_ = 0;
-    const std::uint64_t count = std::min(size, header_.captured_size - scan_offset_);
-    HAUL_TRY(visit_chunks(source_, scan_offset_, scan_offset_ + count, patch_chunk));
-    scan_offset_ += count;
-    size -= count;
-    scan_budget_ -= count;
-    unscanned_size_ -= count;
-  }
-  if (unscanned_size_ == 0) suspects_update_ = false;
-  return {};
-}
-
-// A program that erases a file starts with its first block, and leaves hardly a byte of it. A
-// writer that updates a header just before the rotation leaves most of them.
-Expected<> LogReader::check_overwrite() {
-  Buffer captured(std::min(kSampleSize, header_.captured_size));
-  Buffer current(captured.size());
-  if (captured.empty() || !state_.capture->read_bytes(0, captured)) return {};
-  HAUL_TRY(source_.read_bytes(0, current));
-  std::size_t equal_count = 0;
-  for (std::size_t index = 0; index < captured.size(); ++index)
-    equal_count += captured[index] == current[index] ? 1 : 0;
-  is_overwritten_ = equal_count <= captured.size() / 4 && !is_source_at(header_.name);
-  if (is_overwritten_) return make_truncation_error();
-  return {};
-}
-
 bool LogReader::is_source_at(const std::string& path) const {
-  const Expected<FileStat> stat = spool_->read_stat(path);
+  const Expected<FileStat> stat = settings_.spool->read_stat(path);
   return stat && is_same_file(*stat, state_.version.stat);
 }
 
@@ -352,25 +301,6 @@ Expected<> LogReader::append_bytes(std::uint64_t size, std::uint64_t usable_byte
   return {};
 }
 
-// With an intact token, a difference is an update in place. Without a token, only a difference in
-// the header of a log is one; any other may be a truncation with regrowth.
-Expected<> LogReader::check_samples() {
-  const Buffer old_head = head_;
-  const Buffer old_tail = tail_;
-  HAUL_TRY(read_samples());
-  if (head_ == old_head && tail_ == old_tail) return {};
-  HAUL_TRY(check_overwrite());
-  const std::size_t end_size = std::min<std::uint64_t>(tail_.size(), header_.stat.size / 2);
-  const Bytes end_bytes = Bytes(tail_).last(end_size);
-  if (!source_.watch->has_token() &&
-      (is_zero(end_bytes) || !std::ranges::equal(end_bytes, Bytes(old_tail).last(end_size))))
-    return make_truncation_error();
-  begin_update();
-  header_.stat.modification_time_ns = state_.version.stat.modification_time_ns;
-  HAUL_TRY(patch_bytes(0, head_));
-  return patch_bytes(header_.stat.size - tail_.size(), tail_);
-}
-
 Expected<> LogReader::read_samples() {
   Buffer head(std::min(kSampleSize, header_.stat.size));
   Buffer tail(head.size());
@@ -397,8 +327,9 @@ Expected<> LogReader::compare_all_bytes(std::uint64_t captured_size) {
   };
   if (captured_size > old_size)
     is_written = state_.capture->resize(old_size) && state_.capture->resize(captured_size);
-  HAUL_TRY(visit_chunks(source_, 0, old_size, visit_chunk));
-  HAUL_TRY(visit_chunks(source_, old_size, header_.stat.size, visit_chunk));
+  HAUL_TRY(source_.visit_chunks(0, old_size, visit_chunk));
+  HAUL_TRY(source_.visit_chunks(old_size, header_.stat.size, visit_chunk));
+  state_.unscanned_size = 0;
   if (old_state != header_.uncaptured_state) begin_update();
   header_.uncaptured_state = is_written ? new_state : old_state;
   header_.captured_size = is_written ? captured_size : old_size;
@@ -410,26 +341,6 @@ Expected<> LogReader::compare_all_bytes(std::uint64_t captured_size) {
     std::ignore = state_.capture->resize(header_.captured_size);
   }
   return read_samples();
-}
-
-Expected<> LogReader::patch_bytes(std::uint64_t offset, Bytes bytes) {
-  if (offset >= header_.captured_size) return {};
-  Buffer old_bytes(std::min<std::uint64_t>(bytes.size(), header_.captured_size - offset));
-  bytes = bytes.first(old_bytes.size());
-  if (state_.capture->read_bytes(offset, old_bytes) && std::ranges::equal(bytes, old_bytes))
-    return {};
-  HAUL_TRY(check_overwrite());
-  begin_update();
-  return state_.capture->write_bytes(offset, bytes);
-}
-
-// The new change time ends the upload id. It is durable before any byte changes.
-void LogReader::begin_update() {
-  header_.is_complete = false;
-  if (std::exchange(header_.is_updated, true)) return;
-  ++header_.stat.change_time_ns;
-  store_header();
-  if (state_.capture) std::ignore = state_.capture->sync();
 }
 
 // The updates are durable before a header that calls them complete.
@@ -479,7 +390,7 @@ Expected<Comparison> LogReader::compare_file(const CaptureSettings& settings,
   };
   const Expected<> scan = header_.captured_size == 0
                               ? Expected<>()
-                              : visit_chunks(result.source, 0, size, compare_chunk);
+                              : result.source.visit_chunks(0, size, compare_chunk);
   if (!scan && scan.error().cause != ErrorCause::kCancelled) HAUL_TRY(scan);
   if (result.common_size == header_.captured_size &&
       hash_range(result.source, result.common_size, header_.stat.size) ==
@@ -504,6 +415,7 @@ Expected<> LogReader::attach_source(const Comparison& comparison, const std::str
                                     bool is_original) {
   source_ = comparison.source;
   nonzero_end_ = 0;
+  is_new_ = false;
   if (comparison.kind == Comparison::Kind::kPartial) {
     header_.stat.size = header_.captured_size;
     header_.uncaptured_state = {};
@@ -525,7 +437,23 @@ Expected<> LogReader::attach_source(const Comparison& comparison, const std::str
   return {};
 }
 
-void LogReader::end_generation() {
+// Only bytes that the agent has read show that a file outside the spool belongs to the log.
+void LogReader::attach_outside_copy() {
+  const CopyQuery query{header_.name, header_.stat.modification_time_ns,
+                        read_capture_space().usable_bytes / 2};
+  settings_.find_copies(query, [this](const std::shared_ptr<SpoolFile>& file) {
+    if (file->read_stat().value_or(FileStat{}).size <= header_.start_offset + header_.captured_size)
+      return false;
+    const Expected<Comparison> comparison = compare_file(settings_, file);
+    return comparison && comparison->kind == Comparison::Kind::kExtension &&
+           attach_source(*comparison, header_.path, /*is_original=*/false);
+  });
+}
+
+void LogReader::end_generation(const CaptureSettings& settings) {
+  settings_ = settings;
+  if (settings.find_copies && header_.stat.size > 0 && !header_.is_complete) attach_outside_copy();
+  if (state_.source) return;
   if (header_.gap_cause == GapCause::kNone &&
       (!header_.is_complete || header_.captured_size < header_.stat.size))
     header_.gap_cause = get_interruption_cause();
@@ -550,6 +478,7 @@ void LogReader::detach_source() {
   source_ = {};
   state_.source.reset();
   state_.is_verified = state_.is_behind = false;
+  state_.unscanned_size = 0;
   store_header();
 }
 

@@ -16,6 +16,7 @@ struct CaptureSettings {
   std::uint64_t min_free_bytes = 0;
   bool detects_writers = true;
   std::uint64_t expendable_bytes = 0;
+  CopyFinder find_copies;
 };
 
 struct ReadRequest {
@@ -27,6 +28,11 @@ struct ReadRequest {
   std::optional<FileVersion> settled_version;
   std::string other_path;  // At which the source was seen.
   std::uint64_t written_back_size = 0;
+  bool may_scan_growing_log = false;
+  bool may_scan_updated_log = false;
+  // A writer with a mapping may have changed a page again, which leaves the modification time.
+  bool may_have_dirty_pages = false;
+  std::uint64_t spare_id = 0;  // Random, for a capture of overwritten bytes.
 };
 
 struct GenerationState {
@@ -44,6 +50,10 @@ struct GenerationState {
   std::optional<Error> error;
   // The former source, if the last job has found that it holds other content.
   std::shared_ptr<SpoolFile> released_file;
+  bool is_overwritten = false;       // That content has replaced the bytes without a truncation.
+  std::uint64_t unscanned_size = 0;  // Captured, and not compared since the last modification.
+  bool suspects_update = false;      // The log is not known only to grow.
+  std::uint64_t scanned_size = 0;    // In the last job.
 };
 
 struct Comparison {
@@ -76,58 +86,78 @@ class LogReader {
                                     const std::shared_ptr<SpoolFile>& file);
   // A file that is not `is_original` is a copy, so the log itself may have had further bytes.
   Expected<> attach_source(const Comparison& comparison, const std::string& path, bool is_original);
-  void end_generation();
+  // Unless a copy outside the spool has all of its bytes and more, and becomes its source.
+  void end_generation(const CaptureSettings& settings);
 
   // The source starts another generation, or else it may continue this one later.
   void release_source();
   void detach_source();
   void mark_gap_saved();
+  // Once the generation is complete: the bytes that its updates have replaced, if any. Does not
+  // block.
+  std::shared_ptr<CaptureFile> take_overwritten_capture();
   // Why a generation that was loaded may lack bytes.
   [[nodiscard]] GapCause get_interruption_cause() const;
 
  private:
+  struct CaptureSpace {
+    std::uint64_t usable_bytes = 0;
+    bool is_exhausted = false;  // The captures of logs in the spool give their space back.
+    bool is_disk_writable = false;
+  };
+
+  static constexpr std::uint64_t kSampleSize = 4 * kKibibyte;
+
+  static tl::unexpected<Error> make_truncation_error() {
+    return make_error(ErrorCause::kCancelled, "the log was truncated");
+  }
+
   Expected<> open_source(const CaptureSettings& settings, const ReadRequest& request);
   Expected<> find_path(SpoolFileSystem& spool, const std::string& other_path);
+  void attach_outside_copy();
   Expected<> update_content(const CaptureSettings& settings, const ReadRequest& request);
+  [[nodiscard]] CaptureSpace read_capture_space() const;
   // Returns the number of bytes that may still be captured.
   Expected<std::uint64_t> adapt_to_space(const CaptureSettings& settings, bool may_capture);
   Expected<std::uint64_t> find_written_size(std::uint64_t source_size, bool searches_far);
   // Reads about `max_zero_count` zeros from `offset` on, and returns the offset after them.
   Expected<std::uint64_t> search_zeros(std::uint64_t offset, std::uint64_t source_size,
                                        std::uint64_t max_zero_count);
-  // Compares the next part of the capture with a source that has been modified.
-  Expected<> scan_for_updates(bool is_poll);
-  // Fails if the log has been rotated and its content replaced.
-  Expected<> check_overwrite();
   [[nodiscard]] bool is_source_at(const std::string& path) const;
   Expected<> append_bytes(std::uint64_t size, std::uint64_t usable_bytes, bool is_limited);
-  Expected<> check_samples();
   Expected<> read_samples();
   // Compares every byte with the source, and leaves `captured_size` bytes in the capture.
   Expected<> compare_all_bytes(std::uint64_t captured_size);
-  Expected<> patch_bytes(std::uint64_t offset, Bytes bytes);
-  void begin_update();
   void mark_complete();
   Expected<> verify_source(const CaptureSettings& settings, std::uint64_t usable_bytes);
   void store_header();
+
+  Expected<> check_samples();
+  bool has_unchanged_middle();
+  Expected<> scan_for_updates(const ReadRequest& request);
+  // The only function that replaces captured bytes. It either preserves them, or ends the
+  // generation.
+  Expected<> patch_bytes(std::uint64_t offset, Bytes bytes);
+  bool has_other_content();
+  // Makes a durable copy of the capture up to `end_offset`.
+  Expected<> preserve_bytes(std::uint64_t end_offset);
+  void begin_update();
 
   GenerationState state_;
   CaptureHeader& header_ = state_.header;
   CaptureHeader stored_header_;
   std::shared_ptr<GenerationFile> file_;
-  std::shared_ptr<SpoolFileSystem> spool_;  // Of the last read_log().
+  CaptureSettings settings_;  // Both are those of the last job.
+  std::uint64_t spare_id_ = 0;
+  std::shared_ptr<CaptureFile> overwritten_capture_;
   LogSource source_;
   Buffer head_;  // The first and the last bytes of the generation.
   Buffer tail_;
   bool is_new_ = false;  // No read_log() has succeeded.
   bool is_preallocated_ = false;
-  bool is_overwritten_ = false;           // check_overwrite() has failed in this job.
   std::uint64_t nonzero_end_ = 0;         // Of the last nonzero byte that a search has found.
   std::uint64_t search_offset_ = 0;       // Where the next poll searches the preallocated zeros.
   std::uint64_t scan_offset_ = 0;         // Where scan_for_updates() continues; it wraps around.
-  std::uint64_t unscanned_size_ = 0;      // Not compared since the last modification.
-  std::uint64_t scan_budget_ = 0;         // In bytes, until the next poll.
-  bool suspects_update_ = false;          // Until `unscanned_size_` is 0.
   bool has_space_ = true;                 // On the disk, at the last read.
   unsigned remaining_backoff_count_ = 0;  // Of polls after a failed write.
 };

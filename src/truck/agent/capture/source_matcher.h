@@ -20,6 +20,7 @@ struct SourceCandidate {
   bool may_start_generation = true;
   bool is_superseded = false;   // A later file of `log_name` has started a generation.
   bool is_at_log_name = false;  // So it is no copy, even if that name resembles a rotated one.
+  bool follows_overwrite = false;
   // Of that generation, if the file has held an earlier one: a lower bound, and an estimate.
   std::optional<std::int64_t> start_time_ns;
   std::optional<std::int64_t> creation_time_ns;

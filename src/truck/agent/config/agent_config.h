@@ -43,6 +43,7 @@ struct AgentConfig {
   std::function<std::vector<OpenLog>(std::vector<LogLocation> locations,
                                      const std::vector<FileRecord>& records)>
       recover_logs;
+  CopyFinder find_copies;  // May be null.
   // For --once: a failed file is not tried again, and only an on_request rule causes a control
   // connection.
   bool runs_once = false;

@@ -2,6 +2,7 @@
 // every decision lies above this interface.
 #pragma once
 
+#include <functional>
 #include <memory>
 #include <string>
 #include <string_view>
@@ -42,5 +43,16 @@ class CaptureFileSystem {
                                                             bool creates_file) = 0;
   virtual std::shared_ptr<LogWatch> watch_log(const std::shared_ptr<SpoolFile>& log) = 0;
 };
+
+struct CopyQuery {
+  std::string log_name;
+  std::int64_t min_modification_time_ns = 0;
+  std::uint64_t max_decompressed_size = 0;
+};
+
+// Returns true to end the search.
+using CopyVisitor = std::function<bool(const std::shared_ptr<SpoolFile>& file)>;
+// Blocks. Visits files outside the spool that have a rotated name of the log, the oldest first.
+using CopyFinder = std::function<void(const CopyQuery& query, const CopyVisitor& visitor)>;
 
 }  // namespace haul::agent

@@ -168,46 +168,6 @@ TEST_F(CaptureTest, LinesAfterManyWrittenZerosSurviveATruncation) {
               std::vector{"first" + zeros + "second" + zeros + "third"});
 }
 
-class CaptureUpdateTest : public CaptureTest, public testing::WithParamInterface<bool> {};
-
-TEST_P(CaptureUpdateTest, UpdateInTheMiddleSurvivesATruncation) {
-  const bool appends = GetParam();
-  std::string content(100'000, 'a');
-  start_agent();
-  append_line(content);
-  content[50'000] = 'b';
-  if (appends) content += "line";
-  spool_.overwrite_start("engine.log", content);
-  run_agent(appends ? 750ms : 250ms);
-  resize_file(path_, 0);
-  ASSERT_TRUE(run_agent(10min, [&] { return !list_complete_versions("engine.log").empty(); }));
-  EXPECT_TRUE(list_complete_versions("engine.log") == std::vector{content});
-}
-
-INSTANTIATE_TEST_SUITE_P(All, CaptureUpdateTest, testing::Bool());
-
-TEST_F(CaptureTest, ShreddingOfARotatedLogKeepsItsCapture) {
-  network_->add_outage(0, {0s, 1min});
-  const std::string content = generate_content(100'000, 1);
-  start_agent();
-  append_line(content);
-  rename(path_, get_path(1));
-  spool_.overwrite_start("engine.log.1", generate_content(102'400, 2));
-  remove(get_path(1));
-  ASSERT_TRUE(run_agent(10min, [&] { return is_empty(spool_.directory); }));
-  EXPECT_TRUE(list_complete_versions("engine.log") == std::vector{content});
-}
-
-TEST_F(CaptureTest, HeaderUpdateAtTheRotationIsNoOverwrite) {
-  start_agent();
-  append_line("open " + std::string(100, 'a'));
-  rename(path_, get_path(1));
-  spool_.overwrite_start("engine.log.1", "done");
-  ASSERT_TRUE(run_agent(10min, [&] { return is_empty(spool_.directory); }));
-  EXPECT_THAT(list_complete_versions("engine.log"), ElementsAre("done " + std::string(100, 'a')));
-  EXPECT_THAT(list_complete_versions("engine.log.gap"), IsEmpty());
-}
-
 TEST_F(CaptureTest, GapRecordCountsUncapturedBytes) {
   config_.spool.rules.rules[0].captures = false;
   start_agent();

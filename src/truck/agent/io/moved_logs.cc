@@ -48,15 +48,6 @@ std::string find_relative_path(const std::filesystem::path& directory, const std
   return !error && path.starts_with(prefix) ? path.substr(prefix.size()) : "";
 }
 
-// No scan will find the log, and the agent itself has not moved it.
-bool is_rotated_out_of_spool(const LogSearch& search, const OpenLog& log) {
-  const std::string path = log.file->read_path();
-  const std::string spool_path = find_relative_path(search.spool_directory, path);
-  return is_rotated_path(path, log.name) && path.find(kQuarantineName) == std::string::npos &&
-         find_relative_path(search.saved_directory, path).empty() &&
-         (spool_path.empty() || is_excluded(search.ignore_list, spool_path, false));
-}
-
 // Opens logs by their inodes and birth times.
 class LogFinder {
  public:
@@ -143,6 +134,15 @@ class LogFinder {
 
 }  // namespace
 
+bool is_rotated_out_of_spool(const LogSearch& search, const std::string& path,
+                             const std::string& log_name) {
+  if (!is_rotated_path(path, log_name) || path.find(kQuarantineName) != std::string::npos)
+    return false;
+  const std::string spool_path = find_relative_path(search.spool_directory, path);
+  return find_relative_path(search.saved_directory, path).empty() &&
+         (spool_path.empty() || is_excluded(search.ignore_list, spool_path, false));
+}
+
 std::vector<OpenLog> reopen_logs(const LogSearch& search,
                                  const std::vector<LogLocation>& locations) {
   const auto spool = make_unwatched_spool(search.spool_directory);
@@ -167,8 +167,9 @@ std::vector<OpenLog> reopen_logs(const LogSearch& search,
   rotated_logs.search_file_system(search.spool_directory, kMaxNearDirectoryCount);
   std::vector<OpenLog> logs = deleted_logs.get_logs();
   std::ranges::copy(moved_logs.get_logs(), std::back_inserter(logs));
-  std::ranges::copy_if(rotated_logs.get_logs(), std::back_inserter(logs),
-                       std::bind_front(is_rotated_out_of_spool, search));
+  std::ranges::copy_if(rotated_logs.get_logs(), std::back_inserter(logs), [&](const OpenLog& log) {
+    return is_rotated_out_of_spool(search, log.file->read_path(), log.name);
+  });
   return logs;
 }
 

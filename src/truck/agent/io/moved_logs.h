@@ -16,6 +16,11 @@ struct LogSearch {
   std::filesystem::path saved_directory;  // May be empty.
 };
 
+// Blocks. Whether the canonical `path` has a rotated name of the log, no scan will find it, and the
+// agent itself has not moved it there.
+bool is_rotated_out_of_spool(const LogSearch& search, const std::string& path,
+                             const std::string& log_name);
+
 // Blocks. Opens each log that is no longer at its path in the spool: through another process's
 // descriptor if it is deleted, in the directory of its `moved_path`, or else in the directories of
 // the spool's file system, the nearest first.

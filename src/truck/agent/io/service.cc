@@ -19,6 +19,7 @@
 #include "truck/agent/io/elastic_executor.h"
 #include "truck/agent/io/link_meter.h"
 #include "truck/agent/io/log_recovery.h"
+#include "truck/agent/io/outside_copies.h"
 #include "truck/agent/io/posix_captures.h"
 #include "truck/agent/io/posix_spool.h"
 #include "truck/agent/io/remount_watch.h"
@@ -295,6 +296,7 @@ class Service {
         .identity = configuration_.credentials->get_identity(),
         .install_certificate = std::bind_front(install_certificate, settings.credentials_directory),
         .recover_logs = std::bind_front(&LogRecovery::recover_logs, make_log_recovery()),
+        .find_copies = CopySearch{make_log_recovery().search},
         .runs_once = runs_once_,
         .has_udp_headers = settings.startup.network == runtime::NetworkKind::kUdp};
   }

@@ -158,7 +158,7 @@ TimePoint LogTransfer::get_finish_time() const {
 void LogTransfer::update_rule() {
   const CaptureHeader& header =
       (generation_->parent != nullptr ? generation_->parent : generation_)->get_header();
-  const Rule& rule = find_log_rule(context_.config.spool.rules, header.name, header.path);
+  const Rule& rule = find_log_rule(context_.config.spool.rules, header.get_log_name(), header.path);
   generation_->rule = &rule;
   // An empty log has no deadline yet.
   const std::int64_t time_ns = header.stat.size > 0 ? header.first_modification_time_ns : 0;
@@ -178,7 +178,7 @@ bool LogTransfer::is_held() const {
           is_excluded(context_.config.spool.ignore_list,
                       (generation_->parent != nullptr ? generation_->parent : generation_)
                           ->get_header()
-                          .name,
+                          .get_log_name(),
                       false));
 }
 

@@ -106,7 +106,7 @@ auto SpaceReclaimer::list_oldest_files() const -> std::map<CandidateKey, Candida
       const CaptureHeader& header = log->get_header();
       FileStat stat = log->state.source ? log->state.version.stat : header.stat;
       if (!log->state.source) stat.device = space_.device;
-      add_candidate(header.name, header.path, file, stat, transfer);
+      add_candidate(header.get_log_name(), header.path, file, stat, transfer);
     }
   }
   return files;

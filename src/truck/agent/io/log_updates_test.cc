@@ -1,0 +1,134 @@
+// Followed logs whose bytes are replaced in place.
+#include <fstream>
+
+#include "truck/agent/io/testing/follow_fixture.h"
+
+namespace haul::agent {
+namespace {
+
+using testing::ElementsAre;
+using testing::IsEmpty;
+
+class LogUpdateTest : public FollowTest {
+ protected:
+  LogUpdateTest() { network_->add_outage(0, {0s, 1min}); }
+
+  void write_at(std::size_t offset, const std::string& text) const {
+    std::ofstream(path_, std::ios::in).seekp(static_cast<std::streamoff>(offset)) << text;
+  }
+  void run_until_empty() {
+    ASSERT_TRUE(run_agent(10min, [&] { return is_empty(spool_.directory); }));
+  }
+  [[nodiscard]] std::size_t count_uploaded_bytes() const {
+    std::size_t byte_count = 0;
+    for (const auto& [key, content] : get_ingest().contents) byte_count += content.bytes.size();
+    return byte_count;
+  }
+
+  const std::string content_ = generate_content(100'000, 1);
+};
+
+class MiddleUpdateTest : public LogUpdateTest, public testing::WithParamInterface<bool> {};
+
+TEST_P(MiddleUpdateTest, UpdateAndReplacedBytesSurviveATruncation) {
+  const bool appends = GetParam();
+  std::string content(10 * kMebibyte, 'a');
+  start_agent();
+  append_line(content);
+  content[8'000'000] = 'b';
+  if (appends) content += "line";
+  spool_.overwrite_start("engine.log", content);
+  run_agent(250ms);
+  resize_file(path_, 0);
+  run_until_empty();
+  EXPECT_TRUE(list_complete_versions("engine.log").at(0) == content);
+  EXPECT_TRUE(list_complete_versions("engine.log.overwritten") ==
+              std::vector{std::string(8'000'001, 'a')});
+}
+
+INSTANTIATE_TEST_SUITE_P(All, MiddleUpdateTest, testing::Bool());
+
+TEST_F(LogUpdateTest, ShreddingOfARotatedLogKeepsItsCapture) {
+  start_agent();
+  append_line(content_);
+  rename(path_, get_path(1));
+  spool_.overwrite_start("engine.log.1", generate_content(102'400, 2));
+  remove(get_path(1));
+  run_until_empty();
+  EXPECT_TRUE(list_complete_versions("engine.log") == std::vector{content_});
+}
+
+TEST_F(LogUpdateTest, ShreddingUnderTheNameOfTheLogAddsOneVersion) {
+  start_agent();
+  append_line(content_);
+  for (std::uint64_t seed = 2; seed <= 9; ++seed) {
+    spool_.overwrite_start("engine.log", generate_content(102'400, seed));
+    run_agent(1s);
+  }
+  run_until_empty();
+  EXPECT_TRUE(list_complete_versions("engine.log") ==
+              (std::vector{content_, generate_content(102'400, 9)}));
+  EXPECT_THAT(list_complete_versions("engine.log.gap"),
+              ElementsAre("{\"size\":100000,\"cause\":\"overwrite\"}\n"));
+  EXPECT_LE(count_uploaded_bytes(), 3 * 102'400U);
+}
+
+TEST_F(LogUpdateTest, ShreddingKeepsALogWhoseHeaderWasUpdated) {
+  start_agent();
+  append_line("open " + content_);
+  spool_.overwrite_start("engine.log", "done");
+  append_line("line");
+  spool_.overwrite_start("engine.log", generate_content(102'400, 2));
+  run_until_empty();
+  EXPECT_TRUE(list_complete_versions("engine.log").at(0) == "done " + content_ + "line");
+}
+
+TEST_F(LogUpdateTest, GradualOverwriteKeepsTheFirstContentAcrossAReboot) {
+  start_agent();
+  append_line(content_);
+  for (std::size_t offset = 0; offset < content_.size(); offset += 1000) {
+    write_at(offset, std::string(1000, 'x'));
+    run_agent(250ms);
+  }
+  stop_agent();
+  boot_id_ = "later";
+  start_agent();
+  run_until_empty();
+  EXPECT_TRUE(list_complete_versions("engine.log").back() == std::string(content_.size(), 'x'));
+  EXPECT_TRUE(list_complete_versions("engine.log.overwritten") == std::vector{content_});
+}
+
+TEST_F(LogUpdateTest, HeaderUpdateAfterTheRotationKeepsTheName) {
+  start_agent();
+  append_line("open " + std::string(100, 'a'));
+  rename(path_, get_path(1));
+  spool_.overwrite_start("engine.log.1", "done");
+  run_until_empty();
+  EXPECT_THAT(list_complete_versions("engine.log"), ElementsAre("done " + std::string(100, 'a')));
+  EXPECT_THAT(list_complete_versions("engine.log.overwritten"), ElementsAre("open"));
+  EXPECT_THAT(list_complete_versions("engine.log.gap"), IsEmpty());
+}
+
+TEST_F(LogUpdateTest, ReplacedZerosAreNotUploaded) {
+  start_agent();
+  append_line(std::string(4, '\0') + content_);
+  spool_.overwrite_start("engine.log", "done");
+  run_until_empty();
+  EXPECT_EQ(count_uploaded_bytes(), content_.size() + 4);
+}
+
+TEST_F(LogUpdateTest, OverwrittenBytesKeepTheRuleOfTheirLog) {
+  config_.links["link0"].is_metered = true;
+  config_.spool.rules.rules[0].upload_class.link_policy = LinkPolicy::kUnmeteredOnly;
+  start_agent();
+  append_line("open " + content_);
+  spool_.overwrite_start("engine.log", "done");
+  run_agent(3min);
+  EXPECT_EQ(agent_->get_status().backlog_file_count, 2U);
+  start_agent();
+  run_agent(10s);
+  EXPECT_THAT(get_ingest().contents, IsEmpty());
+}
+
+}  // namespace
+}  // namespace haul::agent

@@ -1,0 +1,54 @@
+#include "truck/agent/io/outside_copies.h"
+
+#include "truck/agent/io/testing/follow_fixture.h"
+
+namespace haul::agent {
+namespace {
+
+// The spool has a parent of its own, so that the search finds no file of another test.
+class OutsideCopyTest : public FollowTest {
+ protected:
+  OutsideCopyTest() {
+    create_directory(near_.directory / "spool");
+    config_.find_copies =
+        CopySearch{{near_.directory / "spool", [](FileDescriptor) {}}, {far_.directory / "conf.d"}};
+    start_agent();
+    append_line("sent");
+    stop_agent();
+  }
+
+  void expect_version(const std::string& expected) {
+    remove(path_);
+    start_agent();
+    expect_versions({expected});
+  }
+
+  TemporarySpool near_;
+  TemporarySpool far_;
+};
+
+TEST_F(OutsideCopyTest, CopyInTheOlddirOfLogrotateContinuesTheLog) {
+  far_.write_file("conf.d/engine", fmt::format("engine.log {{\r\n  olddir \"{}/old logs\" \r\n}}",
+                                               far_.directory.native()));
+  far_.write_file("old logs/engine.log-20270110", "sent unsent");
+  expect_version("sent unsent");
+  EXPECT_TRUE(far_.has_file("old logs/engine.log-20270110"));
+}
+
+TEST_F(OutsideCopyTest, CopyNearTheSpoolContinuesTheLog) {
+  near_.write_file("archive/engine/engine.1.log", "sent unsent");
+  expect_version("sent unsent");
+}
+
+TEST_F(OutsideCopyTest, OtherFilesAreNotUploaded) {
+  near_.write_file("old/engine.log.1", "other bytes");
+  near_.write_file("old/engine-2.log.1", "sent by another log");
+  near_.write_file("spool/other/engine.log.1", "sent by another log in the spool");
+  near_.write_file("old/engine.log.2", "sent by an earlier generation");
+  last_write_time(near_.directory / "old/engine.log.2", last_write_time(path_) - 1s);
+  near_.write_file("old/engine.log.3.gz", "\x1f\x8b damaged");
+  expect_version("sent");
+}
+
+}  // namespace
+}  // namespace haul::agent
