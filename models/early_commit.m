@@ -1,5 +1,5 @@
 -- A handoff whose new replica commits before it has merged (an early commit), for one version of one partition.
--- Not implemented: the defaults are the rules of journal/availability-models.md.
+-- A truck declares an attempt new by its epoch, which the voters have granted under the map.
 -- A replica set is written as the digits of its servers; map 0 has {0, 1, 2}. Any server may be silent or keep
 -- an old map for any time, which covers crashes and partitions.
 -- Commits, reads and merges are atomic, because handoff.m checks the incarnations that pair their replies.

@@ -1,5 +1,5 @@
 -- A range of epochs that an agent reserves in advance, against `send` and restored state.
--- Not implemented: the defaults are the rules of journal/availability-models.md.
+-- haul implements the alternative, VOTERS_GRANT_EPOCHS, and no range; see journal/availability-models.md.
 -- The files of one name are saved one after another, each atomically; order.m checks Seals in flight.
 -- Reservations are atomic (epoch.m), as is a claim, which marks an epoch as used if it exceeds all used ones.
 -- In the outage no two replicas are current, and those that answer may have missed any earlier write.

@@ -5,7 +5,6 @@ import re
 import shutil
 import subprocess
 import time
-from pathlib import Path
 
 import pytest
 
@@ -15,6 +14,7 @@ from harness.export_checks import (check_downloads, export_files, make_config, w
                                    write_files)
 from harness.export_targets import BUCKET, DirectoryTarget
 from harness.ingest_tier import IngestTier, list_uploads, read_status
+from harness.local_cluster import find_restart_evidence
 from harness.namespaces import run_checked
 from harness.s3_stub import S3Stub, make_error
 from test_archive import remove_file, run_get
@@ -187,17 +187,10 @@ def test_a_return_to_the_previous_data_directory_counts_as_a_restore(testbed):
     check_downloads(tier.servers[0], files)
 
 
-def find_restart_evidence(server):
-    """The file in /dev/shm with the position of the server's store."""
-    paths = [link.resolve() for link in Path(f"/proc/{server.process.pid}/fd").iterdir()]
-    [path] = [path for path in paths if path.parent == Path("/dev/shm") and path.is_file()]
-    return path
-
-
 @contextlib.contextmanager
 def use_other_hosts(testbed, tier):
     """Afterwards the servers are stopped, with their previous disks and /dev/shm."""
-    evidence_paths = [find_restart_evidence(server) for server in tier.servers]
+    evidence_paths = [find_restart_evidence(server.process.pid) for server in tier.servers]
     tier.kill()
     evidence = {path: path.read_bytes() for path in evidence_paths}
     backups = [shutil.copytree(server.data_directory, testbed.make_path("backup"))
@@ -363,7 +356,7 @@ def test_a_rebuild_keeps_a_removed_file_that_was_sent_again_to_old_hosts(
     send_after_outage(tier, stub, files)
     if reboots:
         for server in tier.servers:
-            find_restart_evidence(server).unlink()
+            find_restart_evidence(server.process.pid).unlink()
     tier.kill()
     tier.start()
     wait_for_archive_check(tier)
@@ -520,9 +513,9 @@ def test_a_corrected_target_and_a_reboot_cause_no_wrong_answer(
         tier.wait_for_metric("exported_uploads", server_count)
         with use_other_hosts(testbed, tier):
             assert remove_file(tier.servers[0], files).returncode == 0
-            evidence_paths = [find_restart_evidence(server) for server in tier.servers]
+            evidence_paths = [find_restart_evidence(server.process.pid) for server in tier.servers]
     else:
-        evidence_paths = [find_restart_evidence(server) for server in tier.servers]
+        evidence_paths = [find_restart_evidence(server.process.pid) for server in tier.servers]
     for path in evidence_paths:
         path.unlink()
     tier.kill()

@@ -99,11 +99,16 @@ def test_addition_to_three_servers_needs_a_missing_one_declared_lost(testbed, et
     cluster.wait_for_stored_bytes([*others, spare], REPLICATED_BYTES)
 
 
+def start_cluster_with_zones(testbed, etcd, replacement_timeout_s):
+    """Also returns the servers. The first two share a zone, so their outage stops no truck."""
+    cluster = LocalCluster(testbed, 6, "--zones", 3, "--etcd", etcd.url,
+                           config=f"cluster.replacement_timeout = '{replacement_timeout_s}s'")
+    return cluster, sorted(cluster.servers, key=lambda server: server["zone"])
+
+
 def test_server_that_stays_lost_is_replaced_unless_two_are_missing(testbed, etcd):
     # Longer than the 5 s lease, so that both servers are missing before either is overdue.
-    cluster = LocalCluster(testbed, 5, "--etcd", etcd.url,
-                           config="cluster.replacement_timeout = '8s'")
-    lost, returning, *others = cluster.servers
+    cluster, (lost, returning, *others) = start_cluster_with_zones(testbed, etcd, 8)
     cluster.save_files(lost, TRUCK_COUNT)
     cluster.wait_for_stored_bytes(cluster.servers, REPLICATED_BYTES)
     with cluster.pause_server(returning):
@@ -120,9 +125,7 @@ def test_server_that_stays_lost_is_replaced_unless_two_are_missing(testbed, etcd
 
 
 def test_last_server_to_return_from_a_partition_is_not_replaced(testbed, etcd):
-    cluster = LocalCluster(testbed, 5, "--etcd", etcd.url,
-                           config="cluster.replacement_timeout = '10s'")
-    last, first, *others = cluster.servers
+    cluster, (last, first, *others) = start_cluster_with_zones(testbed, etcd, 10)
     key = f"/haul/servers/{last['name']}/epoch"
     wait_until(lambda: etcd.read_value(key), "the first report")
     with cluster.pause_server(last):
@@ -139,9 +142,7 @@ def test_last_server_to_return_from_a_partition_is_not_replaced(testbed, etcd):
 
 def test_server_that_had_no_turn_during_a_partition_waits_a_full_timeout_after_it(testbed, etcd):
     timeout_s = 12
-    cluster = LocalCluster(testbed, 5, "--etcd", etcd.url,
-                           config=f"cluster.replacement_timeout = '{timeout_s}s'")
-    last, first = cluster.servers[:2]
+    cluster, (last, first, *_) = start_cluster_with_zones(testbed, etcd, timeout_s)
     for server in cluster.servers:
         wait_until(lambda: etcd.read_value(f"/haul/servers/{server['name']}/epoch"), "a report")
     with cluster.pause_server(last):
@@ -221,12 +222,12 @@ def test_static_cluster_moves_to_an_etcd_that_requires_certificates(testbed):
     cluster.check_saved_files(cluster.servers[0])
 
 
-def test_operator_declares_a_server_lost_after_another_has_restarted(testbed, etcd):
+def test_operator_declares_a_server_lost_after_another_has_rebooted(testbed, etcd):
     cluster = LocalCluster(testbed, 4, "--etcd", etcd.url)
     lost, restarted, *others = cluster.servers
     cluster.save_files(lost, TRUCK_COUNT)
     cluster.kill_server(lost)
-    cluster.kill_server(restarted)
+    cluster.reboot_host(restarted)
     testbed.start_process("restarted", restarted["command"])
     assert change_map(etcd, "remove", lost["name"], "--timeout", 3).returncode == 75
     assert not wait_until(lambda: cluster.read_status(restarted), "an answer")["ready"]

@@ -49,7 +49,7 @@ def refuse_keys(stub, keys):
 def test_nothing_waits_for_the_old_manifests_after_an_upgrade(testbed, server_count, reboots):
     new_binary, stub = testbed.binary, S3Stub(testbed)
     tier, old_keys = start_previous_release(testbed, stub, server_count)
-    evidence_paths = [find_restart_evidence(server) for server in tier.servers]
+    evidence_paths = [find_restart_evidence(server.process.pid) for server in tier.servers]
     assert [server.process.stop() for server in tier.servers] == [0] * server_count
     for path in evidence_paths if reboots else []:
         path.unlink()
@@ -73,7 +73,7 @@ def test_old_disks_of_the_previous_release_take_uploads_and_find_hidden_manifest
         export_files(tier, {"sent": 1000})
         export_from_agent(tier, "from_agent")
         assert remove_file(tier.servers[0], export_files(tier, {"resent": 1000})).returncode == 0
-        evidence_paths = [find_restart_evidence(server) for server in tier.servers]
+        evidence_paths = [find_restart_evidence(server.process.pid) for server in tier.servers]
     for path in evidence_paths if reboots else []:
         path.unlink()
     # As if the writer's clock had been slow.

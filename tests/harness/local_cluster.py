@@ -18,6 +18,13 @@ from harness.testbed import Testbed
 ServerEntry = dict[str, Any]
 
 
+def find_restart_evidence(process_id: int) -> Path:
+    """The file in /dev/shm with the position of the server's store."""
+    paths = [link.resolve() for link in Path(f"/proc/{process_id}/fd").iterdir()]
+    [path] = [path for path in paths if path.parent == Path("/dev/shm") and path.is_file()]
+    return path
+
+
 class LocalCluster:
     """Starts at construction. `config` is the TOML of every server."""
 
@@ -51,6 +58,12 @@ class LocalCluster:
             poller.register(exit_notifier, select.POLLIN)
             os.kill(server["pid"], signal.SIGKILL)
             wait_until(lambda: poller.poll(0), "the server to end")
+
+    def reboot_host(self, server: ServerEntry) -> None:
+        """Kills the server, and deletes the evidence that its disk is no backup."""
+        path = find_restart_evidence(server["pid"])
+        self.kill_server(server)
+        path.unlink()
 
     @contextlib.contextmanager
     def pause_server(self, server: ServerEntry) -> Iterator[None]:

@@ -186,13 +186,16 @@ ServerReport Node::get_report() const {
       space.large_partition_bytes[context.placement->get_partition(truck)] += byte_count;
     }
   }
-  return {.is_alive = components.health.is_working() && !context.cluster_mismatch,
-          .finished_epoch = components.audit.get_finished_epoch(),
-          .merged_epoch = has_merged ? context.placement->get_map().epoch : 0,
-          .space = std::move(space),
-          .lacks_space = components.repairs.does_handoff_lack_space(),
-          .needed_holders = components.audit.list_needed_holders(),
-          .is_first_scan_running = components.audit.is_first_scan_running()};
+  return {
+      .is_alive = components.health.is_working() && !context.cluster_mismatch,
+      .finished_epoch = components.audit.get_finished_epoch(),
+      .merged_epoch = has_merged ? context.placement->get_map().epoch : 0,
+      .space = std::move(space),
+      .lacks_space = components.repairs.does_handoff_lack_space(),
+      .needed_holders = components.audit.list_needed_holders(),
+      .is_first_scan_running = components.audit.is_first_scan_running(),
+      .down_peers = components.health.list_peers_of_outage(),
+      .is_current = context.placement && !components.catch_up_state.has_stale_retained_partition()};
 }
 
 NodeStatus Node::get_status(TimePoint now) const {

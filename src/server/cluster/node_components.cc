@@ -35,11 +35,16 @@ Expected<> Node::Components::load_metadata() {
   });
   context.condition.cluster_id = metadata.get_cluster_id();
   manifest_cursors.load_cursors();
+  voter.load_grants();
   if (context.config.is_single) {
     adopt_map(make_single_server_map(context.config.name));
   } else if (const std::optional<ClusterMap>& map = metadata.get_map()) {
     catch_up_state.set_unfilled_partitions(metadata.get_unfilled_partitions());
     adopt_map(*map);
+    if (const std::optional<ResumableState>& state = metadata.get_previous_state()) {
+      catch_up_state.set_resumable_state(*state);
+      if (state->is_recovered_voter) voter.permit_resumption();
+    }
   }
   return {};
 }
@@ -68,6 +73,7 @@ Expected<> Node::Components::offer_map(ClusterMap map) {
   }
   adopt_map(map);
   metadata.set_unfilled_partitions(catch_up_state.get_unfilled_partitions());
+  update_resumable_state();
   metadata.set_map(map);
   return {};
 }
@@ -86,6 +92,21 @@ void Node::Components::adopt_map(const ClusterMap& map) {
   health.publish_routes();
   restart_exchanges();
   catch_up.handle_map_change();
+  voter.handle_map_change();
+}
+
+void Node::Components::update_resumable_state() {
+  const bool is_resumable =
+      context.recovery.is_checked() && !metadata.is_blank() && !context.config.is_single;
+  const std::tuple inputs(context.get_map_version(), catch_up_state.get_stale_partition_count(),
+                          is_resumable, voter.is_recovered());
+  if (std::exchange(resumable_state_inputs_, inputs) == inputs) return;
+  std::optional<ResumableState> state;
+  if (is_resumable) {
+    state = {.incarnation = context.incarnation, .is_recovered_voter = voter.is_recovered()};
+    catch_up_state.describe_resumable_state(*state);
+  }
+  metadata.set_resumable_state(std::move(state));
 }
 
 void Node::Components::restart_exchanges() {
@@ -118,7 +139,8 @@ void Node::Components::update_condition() {
   }
   if (has_read_latest_map_ && !metadata.is_blank()) catch_up_state.confirm_map();
   condition.is_map_durable |= context.placement && metadata.is_durable();
-  if (condition.is_map_durable) catch_up_state.note_map_holder(context.self);
+  condition.is_recovered_voter = voter.is_recovered();
+  if (condition.is_map_durable) catch_up_state.note_map_holder(context.self, voter.is_recovered());
   if (!catch_up_state.are_blank_replicas_permitted() && may_trust_map()) {
     catch_up_state.permit_blank_replicas();
   }
@@ -130,6 +152,7 @@ void Node::Components::update_condition() {
                            context.config.max_replica_buffered_bytes;
   restoration.update_pending_check();
   condition.is_in_check_period = context.recovery.is_in_check_period(context.now);
+  update_resumable_state();
   if (get_flags() == previous_flags) return;
   for (const ServerId peer : context.links.list_peers()) {
     context.links.use_link(peer).send_ping(context.now);
@@ -216,6 +239,11 @@ void Node::Components::handle_frame(ServerId sender, PeerFrame& frame) {
   }
   if (reception.needs_resend) notified_map_versions_.erase(sender);
   if (reception.is_authentic) handle_condition(sender, link.get_condition());
+  if (reception.is_authentic && context.shares_map(sender) &&
+      catch_up_state.note_predecessor(sender, frame.recipient_predecessor)) {
+    context.recovery.mark_checked();
+    voter.resume_predecessor();
+  }
   if (reception.needs_resend) resends_.handle_loss(context.now, sender);
   if (!reception.is_deliverable || !context.condition.shares_cluster(frame.condition)) return;
   for (PeerMessage& message : frame.messages) {
@@ -239,7 +267,8 @@ void Node::Components::handle_condition(ServerId sender, const ServerCondition& 
   }
   if (context.condition.shares_map(condition)) {
     archive_replica.advance_register();
-    if (condition.is_map_durable) catch_up_state.note_map_holder(sender);
+    if (condition.is_map_durable)
+      catch_up_state.note_map_holder(sender, condition.is_recovered_voter);
     if (condition.is_caught_up) catch_up_state.note_witness(sender);
   } else if (condition.map_version == context.get_map_version()) {
     context.counters.map_conflict_count +=
@@ -264,6 +293,12 @@ void Node::Components::handle_message(ServerId sender, PeerMessage& message) {
     replica.handle_request(context.identify_requester(sender, id), *read);
   } else if (const auto* grant = std::get_if<GrantRequest>(&body)) {
     grants.handle_request(context.identify_requester(sender, id), *grant);
+  } else if (const auto* vote = std::get_if<VoteRequest>(&body)) {
+    voter.handle_request(context.identify_requester(sender, id), *vote);
+  } else if (const auto* epochs = std::get_if<EpochsRequest>(&body)) {
+    voter.handle_request(context.identify_requester(sender, id), *epochs);
+  } else if (const auto* epoch_notice = std::get_if<EpochNotice>(&body)) {
+    catch_up_state.note_new_epoch(epoch_notice->grant);
   } else if (const auto* changes = std::get_if<ChangesRequest>(&body)) {
     change_feed.handle_request(context.identify_requester(sender, id), *changes);
   } else if (const auto* query = std::get_if<QueryRequest>(&body)) {
@@ -326,6 +361,11 @@ std::string Node::Components::find_unready_cause() const {
     return "catching up: too few members have stored the map of the handoff; start the missing "
            "ones, or declare them lost";
   }
+  if (!catch_up_state.is_start_confirmed() && context.counters.map_conflict_count == 0 &&
+      context.counters.foreign_frame_count == 0 && !metadata.is_blank()) {
+    return "catching up: too few members have confirmed the map; start the missing ones, or "
+           "declare them lost";
+  }
   if (!catch_up_state.is_caught_up()) {
     return fmt::format(
         "catching up: {} of {} partitions need an answer from another replica{}{}{}",
@@ -343,6 +383,9 @@ std::string Node::Components::find_unready_cause() const {
            (restoration.get_failure().empty() ? "" : ": " + restoration.get_failure());
   }
   if (context.condition.is_in_check_period) return "reading the export target's latest manifests";
+  if (context.placement->is_voter(context.self) && !voter.is_recovered()) {
+    return "catching up: too few voters have sent the epochs that they granted";
+  }
   return health.describe_failure();
 }
 

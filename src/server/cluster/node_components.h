@@ -18,6 +18,7 @@
 #include "server/cluster/replica/grant_service.h"
 #include "server/cluster/replica/replica_service.h"
 #include "server/cluster/replica/replica_writers.h"
+#include "server/cluster/replica/voter.h"
 
 namespace haul::cluster {
 
@@ -49,6 +50,7 @@ struct Node::Components {
   ReplicaWriters writers{context, copies, repairs};
   ReplicaService replica{context, catch_up_state, copies, repairs};
   GrantService grants{context, copies};
+  Voter voter{context, catch_up_state};
   ChangeFeed change_feed{context, catch_up_state, metadata, manifest_cursors};
   ChangeMerger merger{context, copies};
   CatchUp catch_up{context, catch_up_state, metadata, manifest_cursors, merger};
@@ -79,10 +81,14 @@ struct Node::Components {
   void answer_query(const Requester& requester, const QueryRequest& request);
   void run_periodic_work();
   void update_clocks();
+  void update_resumable_state();
 
   ResendLimiter resends_{std::bind_front(&Components::resend_requests, this)};
   bool has_read_latest_map_ = false;
   std::map<ServerId, std::uint64_t> notified_map_versions_;
+  // What the resumable state last depended on: the map's version, the number of stale partitions,
+  // and whether the disk was checked and the voter recovered.
+  std::tuple<std::uint64_t, std::size_t, bool, bool> resumable_state_inputs_;
   bool has_new_clock_ = false;
   TimePoint next_periodic_time_;
 };

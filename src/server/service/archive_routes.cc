@@ -60,7 +60,7 @@ class ArchiveRoutes {
       names = {server_name_};
     } else if (const auto placement = backend_.get_placement()) {
       for (const cluster::ServerEntry& server : placement->get_map().servers) {
-        if (server.is_voter()) names.push_back(server.name);
+        if (server.is_in_service()) names.push_back(server.name);
       }
     } else {
       return make_error(ErrorCause::kUnavailable, "the cluster map is not known yet");

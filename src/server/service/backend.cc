@@ -101,11 +101,8 @@ Expected<std::unique_ptr<Backend>> Backend::open(runtime::EventLoop& loop, const
     HAUL_TRY(backend->start_exporter(loop, settings));
   backend->marker_timer_ = loop.add_timer(
       kMarkerPollInterval, [self = backend.get()](TimePoint /*now*/) { self->save_marker(); });
-  const auto record_position = [self = backend.get()](const auto&) {
-    self->record_store_position();
-  };
-  backend->store_->add_observer(record_position);
-  backend->position_timer_ = loop.add_timer(kMarkerPollInterval, record_position);
+  backend->cluster_->set_turn_observer(
+      std::bind_front(&Backend::record_store_position, backend.get()));
   return backend;
 }
 
@@ -125,7 +122,6 @@ void Backend::start_restore_detector() {
 void Backend::record_store_position() {
   if (cluster_->get_node().may_lack_history()) return;
   restore_detector_->record_position(get_store_position());
-  position_timer_.reset();
 }
 
 void Backend::save_marker() {

@@ -73,7 +73,6 @@ class Backend {
   runtime::EventLoop::Registration marker_timer_;  // Until the cluster id is known.
   std::uint64_t history_id_ = 0;
   std::optional<RestoreDetector> restore_detector_;
-  runtime::EventLoop::Registration position_timer_;  // Until the store has its whole history.
   bool is_single_ = false;
   bool is_disk_upgraded_ = false;
   exporter::Destinations destinations_;

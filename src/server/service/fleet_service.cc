@@ -87,7 +87,7 @@ std::set<std::string> FleetService::list_drained_servers() const {
   std::set<std::string> names;
   if (!placement_) return names;
   for (const cluster::ServerEntry& server : placement_->get_map().servers) {
-    if (!server.is_voter()) names.insert(server.name);
+    if (!server.is_in_service()) names.insert(server.name);
   }
   return names;
 }

@@ -95,8 +95,9 @@ struct List {
   bool is_final = false;  // All faults have ended, so no complete version may be unavailable.
 };
 
-// A replica may lack bytes that it had synced: a fault has damaged its disk, or it has evicted
-// them. An upload can then open below its committed offset, so that the truck sends them again.
+// A replica may lack bytes that it had synced: a fault has damaged its disk, it has evicted
+// them, or two replicas are down. An upload can then open below its committed offset, so that the
+// truck sends them again.
 struct CopyLoss {
   Interval interval;
   std::optional<Version> version;  // Empty for all.

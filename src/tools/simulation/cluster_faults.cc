@@ -1,6 +1,6 @@
 #include "tools/simulation/cluster_faults.h"
 
-#include <fmt/core.h>
+#include <fmt/format.h>
 
 #include <algorithm>
 
@@ -24,7 +24,8 @@ ClusterFaults::ClusterFaults(SimulatedCluster& cluster, FaultTimeline& timeline,
       end_(end),
       timeline_(timeline),
       random_(timeline.get_random()),
-      mean_interval_(draw_log_uniform(random_, 200ms, 3s)),
+      mean_interval_(draw_log_uniform(random_, 200ms, 3s) *
+                     (cluster.get_shape().loses_two_replicas ? 3 : 1)),
       clock_faults_(cluster, timeline, end, [this](std::size_t index) { cut_power(index); }) {
   // Each run uses a random subset of the kinds, so that rare combinations repeat within it.
   const double kind_share = draw_choice(random_, {0.15, 0.4});
@@ -34,6 +35,10 @@ ClusterFaults::ClusterFaults(SimulatedCluster& cluster, FaultTimeline& timeline,
     }
   }
   cluster.get_world().get_scheduler().call_after(mean_interval_, [this] { inject_next_fault(); });
+  if (cluster.get_shape().loses_two_replicas) {
+    cluster.get_world().get_scheduler().call_after(draw_log_uniform(random_, 500ms, 4s),
+                                                   [this] { stop_two_replicas(); });
+  }
   // The dangerous moments last milliseconds, so some faults follow such an event closely.
   cluster.get_durability_checker().set_observer(
       [this, probability = draw_choice(random_, {0.0, 0.03, 0.15})] {
@@ -192,21 +197,67 @@ void ClusterFaults::partition_servers(std::size_t index) {
   if (random_.draw_bool(0.4)) side.insert(random_.draw_below(started_server_count_));
   const bool cuts_outgoing = random_.draw_bool(0.75);
   const bool cuts_incoming = !cuts_outgoing || random_.draw_bool(0.67);
-  const auto set_links = [=, this](LinkState state) {
-    for (const std::size_t inside : side) {
-      for (std::size_t outside = 0; outside < cluster_.get_server_count(); ++outside) {
-        if (side.contains(outside)) continue;
-        if (cuts_outgoing) cluster_.get_peer_network().set_link_state(inside, outside, state);
-        if (cuts_incoming) cluster_.get_peer_network().set_link_state(outside, inside, state);
-      }
-    }
-  };
+  const auto set_links =
+      std::bind_front(&ClusterFaults::set_partition, this, side, cuts_outgoing, cuts_incoming);
   const LinkState state = draw_choice(random_, {LinkState::kDropping, LinkState::kHolding});
   set_links(state);
   timeline_.begin_fault(
       fmt::format("partition of servers {} and {} (outgoing={} incoming={}), {}", *side.begin(),
                   *side.rbegin(), cuts_outgoing, cuts_incoming, to_string(state)),
       [set_links] { set_links(LinkState::kUp); });
+}
+
+void ClusterFaults::set_partition(const std::set<std::size_t>& side, bool cuts_outgoing,
+                                  bool cuts_incoming, LinkState state) {
+  for (const std::size_t inside : side) {
+    for (std::size_t outside = 0; outside < cluster_.get_server_count(); ++outside) {
+      if (side.contains(outside)) continue;
+      if (cuts_outgoing) cluster_.get_peer_network().set_link_state(inside, outside, state);
+      if (cuts_incoming) cluster_.get_peer_network().set_link_state(outside, inside, state);
+    }
+  }
+}
+
+// For long enough that the first agent commits early. Partitioned servers still serve trucks and
+// the operator under the old map.
+void ClusterFaults::stop_two_replicas() {
+  const ClusterShape& shape = cluster_.get_shape();
+  std::vector<std::size_t> replicas =
+      cluster_.list_servers_by_preference(cluster_.get_agents().front().get_name());
+  replicas.erase(replicas.begin() + static_cast<std::ptrdiff_t>(random_.draw_below(3)));
+  std::set<std::size_t> side{replicas[0], replicas[1]};
+  if (shape.zone_count > 1) {
+    const std::size_t zone = replicas[random_.draw_below(2)] % shape.zone_count;
+    for (std::size_t index = zone; index < started_server_count_; index += shape.zone_count) {
+      side.insert(index);
+    }
+  }
+  const std::string names = fmt::format("servers {}", fmt::join(side, ", "));
+  const Duration min_duration = kTwoReplicaFaultDuration / 2;
+  if (random_.draw_bool(0.5)) {
+    const LinkState state = draw_choice(random_, {LinkState::kDropping, LinkState::kHolding});
+    const bool cuts_map_service = random_.draw_bool(0.7);
+    const auto set_state = [=, this](LinkState new_state) {
+      set_partition(side, true, true, new_state);
+      for (const std::size_t index : side) {
+        cluster_.set_map_service_reachable(index, new_state == LinkState::kUp || !cuts_map_service);
+      }
+    };
+    set_state(state);
+    timeline_.begin_fault(
+        fmt::format("partition of {}, {}; cuts_map_service={}", names, to_string(state),
+                    cuts_map_service),
+        [set_state] { set_state(LinkState::kUp); }, min_duration, kTwoReplicaFaultDuration);
+    return;
+  }
+  for (const std::size_t index : side) {
+    const CrashKind kind = draw_choice(random_, {CrashKind::kKill, CrashKind::kPowerLoss});
+    cluster_.crash_server(index, kind);
+    timeline_.begin_fault(
+        fmt::format("{} {}, of {}", get_server_name(index),
+                    kind == CrashKind::kKill ? "is killed" : "loses power", names),
+        [this, index] { restart_server(index); }, min_duration, kTwoReplicaFaultDuration);
+  }
 }
 
 void ClusterFaults::cut_link(std::size_t index) {

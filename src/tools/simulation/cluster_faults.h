@@ -10,6 +10,9 @@
 
 namespace haul::simulation {
 
+// The longest outage of ClusterShape::loses_two_replicas.
+inline constexpr Duration kTwoReplicaFaultDuration = 30s;
+
 // Crashes, pauses, partitions and disk errors hit any number of servers. Faults that destroy synced
 // data stay within P7: they hit one server, and another only after the cluster was healthy again.
 class ClusterFaults {
@@ -31,9 +34,13 @@ class ClusterFaults {
   void declare_server_lost(std::size_t index);
   void restart_server(std::size_t index);
   void set_link_for_a_period(std::size_t from, std::size_t to, LinkState state);
+  // Between `side` and the other servers.
+  void set_partition(const std::set<std::size_t>& side, bool cuts_outgoing, bool cuts_incoming,
+                     LinkState state);
   // Selects the only server that may lose data now: `candidate`, unless another one already has.
   std::size_t select_damaged_server(std::size_t candidate);
 
+  void stop_two_replicas();
   void crash_server(std::size_t index);
   void cut_power(std::size_t index);
   void cut_all_power(std::size_t index);

@@ -17,6 +17,11 @@ void DurabilityChecker::record_disk_fault(std::size_t server_index) {
   world_.get_history().copy_losses.push_back({{world_.get_time()}});
 }
 
+void DurabilityChecker::record_early_commit(const upload::VersionKey& key) {
+  world_.get_history().copy_losses.push_back(
+      {{world_.get_time(), world_.get_time()}, to_version(key)});
+}
+
 void DurabilityChecker::end_disk_faults() {
   for (auto& [interval, version] : world_.get_history().copy_losses) {
     if (!version) interval.answered_at = std::min(interval.answered_at, world_.get_time());

@@ -36,6 +36,8 @@ class DurabilityChecker {
                           storage::DropReason reason);
   void check_deleted_object(const ArchivedObject& object);
   void record_disk_fault(std::size_t server_index);
+  // The replicas that answer may lack the commits of `key`, so its upload may open lower.
+  void record_early_commit(const upload::VersionKey& key);
   void end_disk_faults();
 
   [[nodiscard]] const std::map<upload::VersionKey, ReportedVersion>& get_reported_versions() const {

@@ -10,8 +10,8 @@ void FaultTimeline::log_event(const std::string& description) {
 }
 
 TimePoint FaultTimeline::begin_fault(const std::string& description, std::function<void()> undo,
-                                     Duration min_duration) {
-  const Duration duration = draw_log_uniform(random_, min_duration, 10s);
+                                     Duration min_duration, Duration max_duration) {
+  const Duration duration = draw_log_uniform(random_, min_duration, max_duration);
   log_event(fmt::format("{}, for {:.6f} s", description, to_seconds(duration)));
   pending_undos_[++fault_count_] = std::move(undo);
   world_.get_scheduler().call_after(duration, [this, number = fault_count_] { end_fault(number); });

@@ -21,7 +21,7 @@ class FaultTimeline {
   // Logs `description` with a random duration, after which `undo` runs.
   // Returns the time at which the fault ends at the latest.
   TimePoint begin_fault(const std::string& description, std::function<void()> undo,
-                        Duration min_duration = 10ms);
+                        Duration min_duration = 10ms, Duration max_duration = 10s);
   // Runs every pending `undo` now.
   void end_faults();
   [[nodiscard]] bool has_active_fault() const { return !pending_undos_.empty(); }

@@ -60,6 +60,11 @@ ClusterShape draw_shape(std::uint64_t seed) {
   shape.erasure_probability = draw_choice(random, {0.0, 0.05, 0.3});
   shape.archive_features.has_locks = random.draw_bool(0.5);
   shape.archive_features.reports_locks = random.draw_bool(0.5);
+  if (member_count == 5) shape.loses_two_replicas = random.draw_bool(0.6);
+  if (shape.loses_two_replicas && random.draw_bool(0.4)) {
+    shape.member_count = draw_choice(random, {9U, 12U});
+    shape.zone_count = 3;
+  }
   return shape;
 }
 
@@ -87,12 +92,13 @@ std::string describe_records(SimulatedCluster& cluster) {
 
 ClusterRunResult run_shape(const ClusterShape& shape) {
   SimulatedCluster cluster(shape);
-  const ClusterLoad load(cluster, TimePoint(kFaultPhaseDuration));
+  const Duration fault_duration =
+      shape.loses_two_replicas ? kTwoReplicaFaultDuration : kFaultPhaseDuration;
+  const ClusterLoad load(cluster, TimePoint(fault_duration));
   FaultTimeline timeline(cluster.get_world());
-  ClusterFaults faults(cluster, timeline, TimePoint(kFaultPhaseDuration));
-  if (shape.stresses_agents)
-    schedule_agent_faults(cluster, timeline, TimePoint(kFaultPhaseDuration));
-  cluster.run_for(kFaultPhaseDuration);
+  ClusterFaults faults(cluster, timeline, TimePoint(fault_duration));
+  if (shape.stresses_agents) schedule_agent_faults(cluster, timeline, TimePoint(fault_duration));
+  cluster.run_for(fault_duration);
   faults.heal_everything();
   std::size_t observation_count = audit_cluster(cluster);
 

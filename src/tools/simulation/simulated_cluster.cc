@@ -23,16 +23,18 @@ emulator::Workload make_workload(const ClusterShape& shape) {
               {.name = "modem", .uplink = {shape.truck_rate_mbit}, .rtt = shape.truck_rtt})};
 }
 
-cluster::ServerEntry make_server_entry(std::size_t index) {
+cluster::ServerEntry make_server_entry(const ClusterShape& shape, std::size_t index) {
   const SocketAddress address = get_listen_address(index);
-  return {
-      .name = get_server_name(index), .listen_address = address, .peer_address = {address.ip, 1}};
+  return {.name = get_server_name(index),
+          .zone = shape.zone_count > 1 ? fmt::format("zone-{}", index % shape.zone_count) : "",
+          .listen_address = address,
+          .peer_address = {address.ip, 1}};
 }
 
 cluster::ClusterMap make_map(const ClusterShape& shape) {
   cluster::ClusterMap map{.partition_count = kPartitionCount};
   for (std::size_t index = 0; index < shape.member_count; ++index) {
-    map.servers.push_back(make_server_entry(index));
+    map.servers.push_back(make_server_entry(shape, index));
   }
   return map;
 }
@@ -88,7 +90,9 @@ SimulatedServerConfig SimulatedCluster::make_server_config(std::size_t index) {
     age_checker_.record_state(record);
   };
   if (shape_.skips_time) config.store.max_uptime_advance = 100 * 24h;
-  config.handle_commit = [this](const CommitReport& report) {
+  config.handle_commit = [this, index](const CommitReport& report) {
+    if (may_commit_early(index, report.key.truck))
+      durability_checker_.record_early_commit(report.key);
     durability_checker_.check_commit(report);
     age_checker_.record_commit(report);
   };
@@ -111,6 +115,18 @@ SimulatedServerConfig SimulatedCluster::make_server_config(std::size_t index) {
                        .scrub_interval = shape_.scrub_interval};
   }
   return config;
+}
+
+bool SimulatedCluster::may_commit_early(std::size_t entry_index, const std::string& truck) const {
+  const std::shared_ptr<const cluster::Placement> placement =
+      get_node(entry_index)->get_placement();
+  const cluster::ReplicaSet& replicas = placement->get_replicas(truck);
+  return placement->permits_early_commits() &&
+         std::ranges::any_of(replicas.servers, [&](cluster::ServerId server) {
+           if (!replicas.is_gaining(server)) return false;
+           const cluster::Node* node = get_node(server_indexes_.at(server));
+           return node != nullptr && !node->get_replica_rank(truck);
+         });
 }
 
 TruckConfig SimulatedCluster::make_truck_config(std::string name, std::size_t path_index) const {
@@ -246,7 +262,8 @@ void SimulatedCluster::set_map_service_reachable(std::size_t index, bool is_reac
 }
 
 bool SimulatedCluster::add_server(std::size_t index, const std::string& lost_name) {
-  return start_server(index) && map_service_.add_server(make_server_entry(index), lost_name);
+  return start_server(index) &&
+         map_service_.add_server(make_server_entry(shape_, index), lost_name);
 }
 
 void SimulatedCluster::skip_time(Duration duration) {

@@ -22,6 +22,7 @@ struct ClusterShape {
   std::uint64_t seed = 1;
   std::size_t member_count = 3;  // 1 is a single server, without a map.
   std::size_t spare_count = 0;   // Further servers, which are neither running nor in the map.
+  std::size_t zone_count = 1;    // Server N is in zone N modulo this.
   std::size_t truck_count = 1;
   // Whether truck `truck_count + N` exists, as a second process with the name of truck N.
   bool has_second_writers = false;
@@ -30,6 +31,7 @@ struct ClusterShape {
   bool stresses_agents = false;     // See run_random_agent().
   bool has_clock_faults = false;    // See ClockFaults.
   bool skips_time = false;          // See SimulatedCluster::skip_time().
+  bool loses_two_replicas = false;  // Of the first agent; with zones, also the rest of one zone.
   double erasure_probability = 0;   // Of an erasure by age beside each query of ClusterLoad.
   double truck_rate_mbit = 2;
   Duration truck_rtt = 20ms;
@@ -136,6 +138,8 @@ class SimulatedCluster {
 
   SimulatedServerConfig make_server_config(std::size_t index);
   [[nodiscard]] TruckConfig make_truck_config(std::string name, std::size_t path_index) const;
+  // Under the map of that server, a gaining replica of `truck` runs and has not merged.
+  [[nodiscard]] bool may_commit_early(std::size_t entry_index, const std::string& truck) const;
   void add_truck();
   void add_agent(const AgentShape& shape);
   void deliver_peer_message(std::size_t from, std::size_t to, const SharedBytes& bytes);

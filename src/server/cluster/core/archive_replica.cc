@@ -76,7 +76,7 @@ void ArchiveReplica::advance_register() {
   if (!may_advance || !context_.placement) return;
   std::vector<catalog::ArchiveAnnouncement> voters;
   for (const ServerEntry& server : context_.placement->get_map().servers) {
-    if (!server.is_voter()) continue;
+    if (!server.is_in_service()) continue;
     const ServerId id = compute_server_id(server.name);
     catalog::ArchiveAnnouncement& voter = voters.emplace_back();
     if (id == context_.self) {

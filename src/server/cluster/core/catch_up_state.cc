@@ -18,6 +18,12 @@ std::vector<ServerId> CatchUpState::adopt_placement(std::shared_ptr<const Placem
   HAUL_CHECK(!previous || previous->get_map().version < map.version);
   partitions_.resize(map.partition_count);
   map_holders_ = MapHolders(placement_);
+  if (!confirmed_epoch_ && map_holders_.is_confirmed()) confirmed_epoch_ = map.epoch;
+  // Another process may have been known to a majority of members that the map no longer names.
+  const std::uint64_t handoff_count =
+      map.find_handoff_server() != nullptr ? map.interrupted_handoffs.size() + 1 : 0;
+  if (predecessor_ && predecessor_->map_epoch + handoff_count < map.epoch) predecessor_.reset();
+  new_epochs_.clear();
   own_partitions_.clear();
   peers_.clear();
   stale_count_ = 0;
@@ -34,6 +40,7 @@ std::vector<ServerId> CatchUpState::adopt_placement(std::shared_ptr<const Placem
          (previous && !previous->get_partitions()[index].is_source(self_)))) {
       unfilled_partitions_.push_back(index);
     }
+    partition.was_current &= replicas.contains(self_);
     if (!replicas.contains(self_)) continue;
     own_partitions_.push_back(index);
     const bool is_gaining = replicas.is_gaining(self_);
@@ -41,6 +48,7 @@ std::vector<ServerId> CatchUpState::adopt_placement(std::shared_ptr<const Placem
     const std::uint64_t change_epoch = is_gaining ? replicas.earlier_sets.front().end_epoch : 0;
     partition.is_current = was_current && partition.current_epoch >= change_epoch;
     if (partition.is_current) partition.current_epoch = map.epoch;
+    partition.was_current &= predecessor_ && predecessor_->map_epoch >= change_epoch;
     stale_count_ += partition.is_current ? 0 : 1;
     for (const ServerId source : replicas.list_sources()) {
       if (source == self_) continue;
@@ -52,27 +60,76 @@ std::vector<ServerId> CatchUpState::adopt_placement(std::shared_ptr<const Placem
       }
     }
   }
-  for (const PartitionIndex index : own_partitions_) update_partition(index);
-  update_unfilled_partitions();
+  update_partitions();
   return {restarted_peers.begin(), restarted_peers.end()};
 }
 
 void CatchUpState::permit_blank_replicas() {
   are_blank_replicas_permitted_ = true;
-  for (const PartitionIndex index : own_partitions_) update_partition(index);
-  update_unfilled_partitions();
+  update_partitions();
 }
 
-void CatchUpState::note_map_holder(ServerId server) {
+void CatchUpState::note_map_holder(ServerId server, bool is_recovered_voter) {
   const bool had_fence = has_fence();
-  map_holders_.add_holder(server);
+  map_holders_.add_holder(server, is_recovered_voter);
   had_majority_ |= map_holders_.has_majority();
-  if (had_fence || !has_fence()) return;
+  if (!had_fence && has_fence()) discard_unfenced_merges();
+  if (confirmed_epoch_ || !map_holders_.is_confirmed()) return;
+  confirmed_epoch_ = placement_->get_map().epoch;
+  update_partitions();
+}
+
+void CatchUpState::discard_unfenced_merges() {
   // Until now, a merged source could return to an earlier map and commit there.
   for (auto& [id, peer] : peers_) {
     if (std::ranges::any_of(peer.partitions, std::bind_front(&CatchUpState::is_stale_gain, this))) {
       peer.merge.reset();
     }
+  }
+}
+
+void CatchUpState::set_resumable_state(const ResumableState& state) {
+  predecessor_ = {state.incarnation, placement_->get_map().epoch};
+  for (PartitionIndex index = 0; index < partitions_.size(); ++index) {
+    const ReplicaSet& replicas = placement_->get_partitions()[index];
+    partitions_[index].was_current = replicas.contains(self_) &&
+                                     !std::ranges::binary_search(state.stale_partitions, index) &&
+                                     !std::ranges::binary_search(unfilled_partitions_, index);
+    partitions_[index].was_recovered =
+        replicas.is_source(self_) &&
+        !std::ranges::binary_search(state.unrecovered_partitions, index);
+  }
+}
+
+// Any process in between has shown itself to a majority before it acknowledged anything.
+bool CatchUpState::note_predecessor(ServerId peer, Incarnation predecessor) {
+  if (!predecessor_ || predecessor_->incarnation != predecessor ||
+      !predecessor_->witnesses.insert(peer).second ||
+      !std::ranges::all_of(placement_->get_memberships(), [&](const Membership& membership) {
+        return count_common_servers(membership.servers, predecessor_->witnesses) >=
+               get_witness_count(membership.servers.size() + membership.lost_count);
+      })) {
+    return false;
+  }
+  confirmed_epoch_ = predecessor_->map_epoch;
+  for (Partition& partition : partitions_) {
+    if (partition.is_current) continue;
+    if (partition.was_recovered) partition.current_epoch = predecessor_->map_epoch;
+    if (!partition.was_current) continue;
+    partition = {.is_current = true, .current_epoch = placement_->get_map().epoch};
+    --stale_count_;
+  }
+  predecessor_.reset();
+  update_partitions();
+  return true;
+}
+
+void CatchUpState::describe_resumable_state(ResumableState& state) const {
+  for (PartitionIndex index = 0; index < partitions_.size(); ++index) {
+    const ReplicaSet& replicas = placement_->get_partitions()[index];
+    if (is_current(index) || !replicas.is_source(self_)) continue;
+    if (replicas.contains(self_)) state.stale_partitions.push_back(index);
+    if (!is_recovered(index)) state.unrecovered_partitions.push_back(index);
   }
 }
 
@@ -120,6 +177,11 @@ void CatchUpState::update_unfilled_partitions() {
       sourceless_partitions_.push_back(index);
     }
   }
+}
+
+void CatchUpState::update_partitions() {
+  for (const PartitionIndex index : own_partitions_) update_partition(index);
+  update_unfilled_partitions();
 }
 
 void CatchUpState::update_partition(PartitionIndex index) {
@@ -210,18 +272,23 @@ bool CatchUpState::has_started_before_joining(const ReplicaSet& replicas) const 
        earlier != replicas.earlier_sets.rend() && !earlier->contains(self_); ++earlier) {
     preceding = &*earlier;
   }
-  return preceding != nullptr && std::ranges::count_if(preceding->servers, [&](ServerId server) {
-                                   const auto witness = witnessed_epochs_.find(server);
-                                   return witness != witnessed_epochs_.end() &&
-                                          witness->second < preceding->end_epoch &&
-                                          replicas.is_source(server);
-                                 }) >= 2;
+  if (preceding == nullptr || !confirmed_epoch_ || *confirmed_epoch_ >= preceding->end_epoch) {
+    return false;
+  }
+  return std::ranges::count_if(preceding->servers, [&](ServerId server) {
+           const auto witness = witnessed_epochs_.find(server);
+           return witness != witnessed_epochs_.end() && witness->second < preceding->end_epoch &&
+                  replicas.is_source(server);
+         }) >= 2;
 }
 
 bool CatchUpState::is_recovered(PartitionIndex index) const {
   const ReplicaSet& replicas = placement_->get_partitions()[index];
   if (partitions_[index].current_epoch != 0 || has_started_before_joining(replicas)) return true;
-  if (!replicas.contains(self_) || !has_merged_all(replicas, replicas.servers)) return false;
+  if (!is_start_confirmed() || !replicas.contains(self_) ||
+      !has_merged_all(replicas, replicas.servers)) {
+    return false;
+  }
   return has_merged_current_gainer(index) ||
          std::ranges::all_of(replicas.earlier_sets, [&](const EarlierSet& earlier) {
            return !earlier.contains(self_) || has_merged_all(replicas, earlier.servers);
@@ -265,7 +332,18 @@ bool CatchUpState::may_commit(PartitionIndex partition) const {
   // An old disk may have forgotten that it refused this map. One other replica has not, nor has one
   // member of each majority. The source of maps covers a server that was wrongly declared lost.
   return replicas.contains(self_) && !replicas.is_gaining(self_) &&
-         ((is_map_confirmed_ && had_majority_) || has_merged_all(replicas, replicas.servers));
+         ((is_map_confirmed_ && had_majority_) ||
+          (is_start_confirmed() && has_merged_all(replicas, replicas.servers)));
+}
+
+bool CatchUpState::may_commit_early(PartitionIndex partition) const {
+  return is_map_confirmed_ && had_majority_ && placement_->permits_early_commits() &&
+         placement_->get_partitions()[partition].is_gaining(self_);
+}
+
+bool CatchUpState::is_new_attempt(const std::string& truck, upload::Ordinal ordinal) const {
+  const auto entry = new_epochs_.find(truck);
+  return entry != new_epochs_.end() && ordinal.get_epoch() >= entry->second;
 }
 
 bool CatchUpState::needs_merge(ServerId peer) const {
@@ -301,6 +379,12 @@ bool CatchUpState::is_stale_gain(PartitionIndex index) const {
 bool CatchUpState::has_stale_gained_partition() const {
   return stale_count_ > 0 &&
          std::ranges::any_of(own_partitions_, std::bind_front(&CatchUpState::is_stale_gain, this));
+}
+
+bool CatchUpState::has_stale_retained_partition() const {
+  return stale_count_ > 0 && std::ranges::any_of(own_partitions_, [this](PartitionIndex index) {
+           return !is_current(index) && !is_stale_gain(index);
+         });
 }
 
 }  // namespace haul::cluster

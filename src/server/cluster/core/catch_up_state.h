@@ -4,16 +4,34 @@
 // assume after a start: its disk may be empty or old. A replica is *current* once it is recovered
 // and, if it is gaining, knows every commit that the partition's earlier sets can ever make. This
 // keeps the invariant behind every read: at most one current replica is unaware of any one commit.
+//
+// A process *resumes* the state of its predecessor, as after a pause, if its host proves that the
+// disk is unchanged and the other members that no process has run in between. See models/restart.m.
 #pragma once
 
 #include <map>
 #include <memory>
+#include <optional>
+#include <set>
+#include <string>
 #include <vector>
 
 #include "server/cluster/core/messages.h"
 #include "server/cluster/map/map_holders.h"
 
 namespace haul::cluster {
+
+// What a process leaves to its successor, under the stored map.
+struct ResumableState {
+  Incarnation incarnation = 0;
+  // Both are sorted.
+  std::vector<PartitionIndex> stale_partitions;        // Of those that it is a replica of.
+  std::vector<PartitionIndex> unrecovered_partitions;  // Of those that it is a source of.
+  bool is_recovered_voter = false;
+
+  HAUL_FIELDS(incarnation, stale_partitions, unrecovered_partitions, is_recovered_voter)
+  bool operator==(const ResumableState&) const = default;
+};
 
 class CatchUpState {
  public:
@@ -28,7 +46,10 @@ class CatchUpState {
   void permit_blank_replicas();
   [[nodiscard]] bool are_blank_replicas_permitted() const { return are_blank_replicas_permitted_; }
   // `server` has stored the present map.
-  void note_map_holder(ServerId server);
+  void note_map_holder(ServerId server, bool is_recovered_voter);
+  // No earlier process of this server has committed early under a later map than it knows, and
+  // enough members have seen this one that its predecessor cannot be resumed.
+  [[nodiscard]] bool is_start_confirmed() const { return confirmed_epoch_.has_value(); }
   [[nodiscard]] bool has_fence() const { return map_holders_.has_fence(); }
   [[nodiscard]] bool has_majority() const { return map_holders_.has_majority(); }
   // `peer` was caught up under the present map at some time after this server started.
@@ -37,12 +58,26 @@ class CatchUpState {
   // and the present value of has_fence().
   void note_merge(ServerId peer, SourceStanding source);
 
+  // Follows the adoption of the stored map.
+  void set_resumable_state(const ResumableState& state);
+  // `peer` accepted `predecessor` just before this process. Returns true if that resumes it.
+  bool note_predecessor(ServerId peer, Incarnation predecessor);
+  void describe_resumable_state(ResumableState& state) const;
+  // The attempts from `grant.epoch` on began after the voters had stored the present map.
+  void note_new_epoch(const TruckEpoch& grant) {
+    new_epochs_.try_emplace(grant.truck, grant.epoch);
+  }
+
   [[nodiscard]] bool is_current(PartitionIndex partition) const {
     return partitions_[partition].is_current;
   }
   // True if this server's acknowledgements count, which needs less than being current: only proof
   // that no other map can commit in this partition without it.
   [[nodiscard]] bool may_commit(PartitionIndex partition) const;
+  // True if, although it has not merged, those of new attempts count. See models/early_commit.m.
+  [[nodiscard]] bool may_commit_early(PartitionIndex partition) const;
+  // No tombstone under an earlier map can cover the attempt.
+  [[nodiscard]] bool is_new_attempt(const std::string& truck, upload::Ordinal ordinal) const;
   [[nodiscard]] bool needs_merge(ServerId peer) const;
   // The other sources of this server's partitions, ascending.
   [[nodiscard]] std::vector<ServerId> list_peers() const;
@@ -56,6 +91,7 @@ class CatchUpState {
   [[nodiscard]] bool is_caught_up() const { return placement_ && stale_count_ == 0; }
   [[nodiscard]] bool is_gaining() const { return is_gaining_; }
   [[nodiscard]] bool has_stale_gained_partition() const;
+  [[nodiscard]] bool has_stale_retained_partition() const;
   // Some partition became current although every source of it had a blank disk.
   [[nodiscard]] bool has_partition_without_history() const { return lacks_history_; }
   // The same, for disks that were blank or may have been backups, and have remained so.
@@ -90,6 +126,15 @@ class CatchUpState {
     bool has_merged_earlier_sets = false;  // Under the present map, perhaps before the fence.
     // The latest epoch under which it was current; 0 if never. If set, the server is recovered.
     std::uint64_t current_epoch = 0;
+    // Of the predecessor; the first is cleared by each map that would have made that one stale.
+    bool was_current = false;
+    bool was_recovered = false;
+  };
+
+  struct Predecessor {
+    Incarnation incarnation = 0;
+    std::uint64_t map_epoch = 0;
+    std::set<ServerId> witnesses;
   };
 
   struct Peer {
@@ -97,6 +142,8 @@ class CatchUpState {
     std::vector<PartitionIndex> partitions;  // This server's own, where the peer is a source.
   };
 
+  void discard_unfenced_merges();
+  void update_partitions();
   void update_partition(PartitionIndex index);
   void update_unfilled_partitions();
   [[nodiscard]] bool has_only_blank_sources(const ReplicaSet& replicas) const;
@@ -119,6 +166,9 @@ class CatchUpState {
   MapHolders map_holders_;
   bool had_majority_ = false;                           // For any map since this server started.
   std::map<ServerId, std::uint64_t> witnessed_epochs_;  // The lowest of each peer.
+  std::optional<std::uint64_t> confirmed_epoch_;        // The lowest; see is_start_confirmed().
+  std::optional<Predecessor> predecessor_;              // While it may be resumed.
+  std::map<std::string, std::uint64_t> new_epochs_;     // By truck.
   std::vector<Partition> partitions_;
   std::vector<PartitionIndex> own_partitions_;
   std::vector<PartitionIndex> unfilled_partitions_;

@@ -142,6 +142,7 @@ class Context {
   std::optional<Error> cluster_mismatch;  // The source of maps names another cluster.
   RecoveryState recovery{config.may_be_restored};
   std::set<std::uint64_t> running_ballots;  // Of the deletions that this process drives.
+  OperationId map_confirmation_id = 0;      // See confirm_map().
   NodeCounters counters;
   TimePoint next_loss_log_time;
 

@@ -2,10 +2,13 @@
 
 #include <cmath>
 
+#include "server/cluster/map/supervision.h"
+
 namespace haul::cluster {
 namespace {
 
 constexpr Duration kDownSilence = 3s;
+constexpr Duration kOutageSilence = 8s;
 // Longer than the acknowledgements of a busy server take, and shorter than a truck waits for a
 // commit.
 constexpr Duration kOutdatedSilence = 800ms;
@@ -23,19 +26,17 @@ std::uint32_t to_microseconds(Duration delay) {
   return static_cast<std::uint32_t>(std::min<Duration>(delay, 1min) / 1us);
 }
 
-// Below half of the servers, fleet::AccessControl refuses every upload and query. The server keeps
+// Below half of the voters, fleet::AccessControl refuses every upload and query. The server keeps
 // its lease in etcd, which the handoff of `remove --lost` needs.
-std::string describe_minority(const ClusterMap& map, const HealthMonitor& health) {
-  std::size_t voter_count = 0;
-  std::size_t down_count = 0;
-  for (const ServerEntry& server : map.servers) {
-    if (!server.is_voter()) continue;
-    ++voter_count;
-    down_count += health.is_down(compute_server_id(server.name)) ? 1 : 0;
-  }
-  if (2 * down_count <= voter_count) return {};
-  return fmt::format("{} of the {} servers do not answer, so this one may lack a revocation",
-                     down_count, voter_count);
+std::string describe_minority(const Placement& placement, const HealthMonitor& health) {
+  const std::vector<ServerId>& voters = placement.get_voters();
+  const std::size_t down_count =
+      std::ranges::count_if(voters, std::bind_front(&HealthMonitor::is_down, &health));
+  if (2 * down_count <= voters.size()) return {};
+  return fmt::format(
+      "{} of the {} voters do not answer, so this server may lack a revocation; start them, or "
+      "declare them lost",
+      down_count, voters.size());
 }
 
 }  // namespace
@@ -50,6 +51,7 @@ void HealthMonitor::check_health() {
   measure_load(elapsed);
   measure_delay();
   ping_next_server();
+  probe_after_failure();
   publish_routes();
 }
 
@@ -113,6 +115,16 @@ void HealthMonitor::ping_next_server() {
   }
 }
 
+// Servers often fail together, and the pings of an idle cluster would find them one by one.
+void HealthMonitor::probe_after_failure() {
+  const std::size_t down_count = count_down_members();
+  if (std::exchange(down_member_count_, down_count) >= down_count) return;
+  for (const ServerEntry& server : context_.placement->get_map().servers) {
+    const ServerId id = compute_server_id(server.name);
+    if (id != context_.self) context_.links.use_link(id).send_ping(context_.now);
+  }
+}
+
 void HealthMonitor::publish_routes() {
   if (context_.config.is_single) return;
   std::map<ServerId, KnownHealth> healths{{context_.self, {context_.condition.health}}};
@@ -131,6 +143,22 @@ void HealthMonitor::publish_routes() {
 bool HealthMonitor::is_down(ServerId peer) const {
   const PeerLink* link = context_.links.find_link(peer);
   return link != nullptr && link->get_silence(context_.now) >= kDownSilence;
+}
+
+std::set<ServerId> HealthMonitor::list_down_peers(Duration min_silence) const {
+  std::set<ServerId> peers;
+  for (const ServerId peer : context_.links.list_peers()) {
+    if (context_.placement && context_.placement->find_server(peer) != nullptr &&
+        context_.links.find_link(peer)->get_silence(context_.now) >= min_silence) {
+      peers.insert(peer);
+    }
+  }
+  return peers;
+}
+
+std::set<ServerId> HealthMonitor::list_peers_of_outage() const {
+  if (list_down_peers(kOutageSilence).size() < 2) return {};
+  return list_down_peers(kDownSilence);
 }
 
 std::size_t HealthMonitor::count_down_members() const {
@@ -157,15 +185,17 @@ std::string HealthMonitor::describe_failure() const {
 
 void HealthMonitor::describe_health(NodeStatus& status) const {
   if (context_.placement && status.unready_cause.empty()) {
-    status.unready_cause = describe_minority(context_.placement->get_map(), *this);
+    status.unready_cause = describe_minority(*context_.placement, *this);
   }
   status.delay_us = context_.condition.health.delay_us;
   status.unreachable_server_count = context_.placement ? count_down_members() : 0;
   if (status.unreachable_server_count < 2) return;
-  for (const ReplicaSet& replicas : context_.placement->get_partitions()) {
-    const auto down_count =
-        std::ranges::count_if(replicas.servers, std::bind_front(&HealthMonitor::is_down, this));
-    status.unavailable_partition_count += down_count >= 2 ? 1 : 0;
+  const std::set<ServerId> down_peers = list_down_peers(kDownSilence);
+  status.unavailable_partition_count =
+      list_stopped_partitions(*context_.placement, down_peers).size();
+  for (const ServerId peer : down_peers) {
+    const ServerEntry& server = *context_.placement->find_server(peer);
+    if (server.is_member()) status.unreachable_servers.push_back(server.name);
   }
 }
 

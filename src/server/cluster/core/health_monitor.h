@@ -24,10 +24,14 @@ class HealthMonitor {
   // Empty if there is none, or if the store's statistics describe it.
   [[nodiscard]] std::string describe_failure() const;
   [[nodiscard]] bool is_down(ServerId peer) const;
+  // The servers that are down, once two have been silent for longer than a restart takes.
+  [[nodiscard]] std::set<ServerId> list_peers_of_outage() const;
   void describe_health(NodeStatus& status) const;
 
  private:
   void ping_next_server();
+  void probe_after_failure();
+  [[nodiscard]] std::set<ServerId> list_down_peers(Duration min_silence) const;
   void check_store();
   void measure_load(Duration elapsed);
   void measure_delay();
@@ -38,6 +42,7 @@ class HealthMonitor {
   TimePoint check_time_;
   std::optional<TimePoint> contact_time_;
   std::optional<std::size_t> ping_index_;
+  std::size_t down_member_count_ = 0;
   std::uint64_t change_sequence_ = 0;
   TimePoint commit_time_;  // When the store last committed, or had nothing to commit.
   bool is_store_failing_ = false;

@@ -47,6 +47,12 @@ std::size_t estimate_content_size(const ReadReply& reply) {
   return reply.data.size() + estimate_size({}, reply.state);
 }
 
+std::size_t estimate_content_size(const EpochsReply& reply) {
+  std::size_t size = 0;
+  for (const TruckEpoch& grant : reply.grants) size += grant.truck.size() + 8;
+  return size;
+}
+
 std::size_t estimate_content_size(const QueryRequest& request) { return request.payload.size(); }
 std::size_t estimate_content_size(const QueryReply& reply) { return reply.payload.size(); }
 

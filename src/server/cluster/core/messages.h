@@ -41,6 +41,8 @@ struct ReplicaStanding {
   Incarnation first_incarnation = 0;
   Incarnation second_incarnation = 0;
   Incarnation third_incarnation = 0;
+  bool is_early = false;         // It has not merged, so `may_commit` holds only for this attempt.
+  bool needs_new_epoch = false;  // It would commit early, but the attempt may precede the map.
 
   [[nodiscard]] Incarnation get_incarnation(std::size_t rank) const {
     return std::array{first_incarnation, second_incarnation, third_incarnation}[rank];
@@ -48,7 +50,8 @@ struct ReplicaStanding {
   void set_incarnation(std::size_t rank, Incarnation incarnation) {
     *std::array{&first_incarnation, &second_incarnation, &third_incarnation}[rank] = incarnation;
   }
-  HAUL_FIELDS(is_current, may_commit, first_incarnation, second_incarnation, third_incarnation)
+  HAUL_FIELDS(is_current, may_commit, first_incarnation, second_incarnation, third_incarnation,
+              is_early, needs_new_epoch)
 };
 
 struct Failure {
@@ -224,6 +227,58 @@ struct KnownIncarnation {
 // `known` is sorted by server.
 Incarnation find_incarnation(const std::vector<KnownIncarnation>& known, ServerId server);
 
+// To a voter. Without a truck it grants nothing, and its reply only confirms the map.
+struct VoteRequest {
+  std::string truck;
+  std::uint64_t epoch = 0;
+  HAUL_FIELDS(truck, epoch)
+};
+
+struct VoteReply {
+  std::uint64_t epoch = 0;  // From the request.
+  bool is_recovered = false;
+  bool is_granted = false;
+  std::uint64_t highest_epoch = 0;        // Before the request.
+  std::vector<Incarnation> incarnations;  // Of the voters, as the sender knows them.
+  std::optional<Failure> failure;
+  HAUL_FIELDS(epoch, is_recovered, is_granted, highest_epoch, incarnations, failure)
+};
+
+struct TruckEpoch {
+  std::string truck;
+  std::uint64_t epoch = 0;
+  HAUL_FIELDS(truck, epoch)
+};
+
+// Tells a gaining replica that the voters have granted this epoch under the present map.
+struct EpochNotice {
+  TruckEpoch grant;
+  HAUL_FIELDS(grant)
+};
+
+// A page of a voter's grants.
+struct EpochsRequest {
+  std::string after_truck;
+  HAUL_FIELDS(after_truck)
+};
+
+// Why a voter has not recovered.
+struct RecoveryCauses {
+  bool is_restarted = false;
+  bool is_changing = false;  // The voters have changed.
+  bool is_new = false;       // That has made it a voter.
+  HAUL_FIELDS(is_restarted, is_changing, is_new)
+};
+
+struct EpochsReply {
+  std::string after_truck;  // From the request.
+  bool is_refused = false;  // For now.
+  RecoveryCauses causes;
+  std::vector<TruckEpoch> grants;
+  bool has_more = false;
+  HAUL_FIELDS(after_truck, is_refused, causes, grants, has_more)
+};
+
 // The sender of a pass over its changes, as it was at the start of that pass.
 struct SourceStanding {
   Incarnation incarnation = 0;
@@ -312,7 +367,8 @@ struct QueryReply {
 using MessageBody =
     std::variant<WriteRequest, WriteStatus, SyncRequest, SyncReply, GrantRequest, GrantReply,
                  ChangesRequest, ChangesReply, ListRequest, ListReply, ReadRequest, ReadReply,
-                 QueryRequest, QueryReply, MapNotice, CheckProgress, UnknownAlternative>;
+                 QueryRequest, QueryReply, MapNotice, CheckProgress, VoteRequest, VoteReply,
+                 EpochNotice, EpochsRequest, EpochsReply, UnknownAlternative>;
 
 struct PeerMessage {
   OperationId operation_id = 0;
@@ -340,6 +396,7 @@ struct ServerCondition {
   catalog::ManifestCursor manifest_announcement;
   catalog::ArchiveAnnouncement archive;
   bool has_seen_retention_rules = false;  // See RetentionScan.
+  bool is_recovered_voter = false;        // See Voter.
 
   [[nodiscard]] bool shares_cluster(const ServerCondition& other) const {
     return cluster_id && cluster_id == other.cluster_id;
@@ -350,7 +407,7 @@ struct ServerCondition {
   HAUL_FIELDS(cluster_id, map_version, map_fingerprint, is_caught_up, is_rebuilding, is_congested,
               health, is_map_durable, is_rebuild_local, has_lost_data, unix_seconds,
               clock_lead_seconds, is_in_check_period, manifest_announcement, archive,
-              has_seen_retention_rules)
+              has_seen_retention_rules, is_recovered_voter)
 };
 
 // Each keeps its own order, so that replies and small files do not wait behind bulk data.
@@ -373,9 +430,11 @@ struct PeerFrame {
   std::uint64_t reset_count = 0;
   ServerCondition condition;
   std::vector<PeerMessage> messages;
+  // The incarnation that this process of the sender accepted just before the recipient's.
+  Incarnation recipient_predecessor = 0;
   HAUL_FIELDS(min_protocol_version, max_protocol_version, incarnation, recipient_incarnation,
               challenge, response, serial_number, channel, frame_number, received_control_number,
-              received_bulk_number, reset_count, condition, messages)
+              received_bulk_number, reset_count, condition, messages, recipient_predecessor)
 };
 
 // Approximate encoded sizes, for limits on pages, frames and queues.

@@ -3,6 +3,7 @@
 
 #include <cstdint>
 #include <string>
+#include <vector>
 
 #include "base/bytes.h"
 #include "base/time.h"
@@ -72,7 +73,8 @@ struct NodeStatus {
   std::string repair_failure;
   NodeCounters counters;
   std::uint64_t unreachable_server_count = 0;
-  // Of the cluster's partitions, those with two or three replicas that this server cannot reach.
+  std::vector<std::string> unreachable_servers;  // Only if there are two or more.
+  // Of the cluster's partitions, those that cannot commit without them.
   std::uint64_t unavailable_partition_count = 0;
   std::uint64_t delay_us = 0;  // See ServerHealth.
   bool is_blank = false;       // See NodeMetadata.

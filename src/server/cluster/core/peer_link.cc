@@ -122,7 +122,7 @@ bool PeerLink::handle_handshake(TimePoint now, const PeerFrame& frame) {
   challenge_time_ = kNever;
   is_rechecking_ = false;
   if (frame.incarnation == incarnation_) return false;
-  incarnation_ = frame.incarnation;
+  previous_incarnation_ = std::exchange(incarnation_, frame.incarnation);
   session_ = {.condition = frame.condition,
               .condition_time = now,
               .received_serial_number = frame.serial_number};
@@ -208,7 +208,8 @@ PeerFrame PeerLink::make_frame(const ServerCondition& condition) {
           .received_control_number = session_.channels[0].received_number,
           .received_bulk_number = session_.channels[1].received_number,
           .reset_count = session_.reset_count,
-          .condition = condition};
+          .condition = condition,
+          .recipient_predecessor = previous_incarnation_};
 }
 
 std::optional<Duration> PeerLink::get_delay(TimePoint now) const {

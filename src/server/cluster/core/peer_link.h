@@ -125,6 +125,7 @@ class PeerLink {
   const Incarnation own_incarnation_;
   RandomSource& random_;
   Incarnation incarnation_ = 0;
+  Incarnation previous_incarnation_ = 0;
   bool is_rechecking_ = false;
   Session session_;
   std::uint64_t challenge_ = 0;

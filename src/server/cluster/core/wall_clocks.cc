@@ -8,9 +8,7 @@ constexpr Duration kMaxVoterSilence = 3s;
 
 // A link keeps its last reading for good, also of a server that has left the cluster and stopped.
 bool is_voter(const Context& context, ServerId id) {
-  if (!context.placement) return true;
-  const ServerEntry* server = context.placement->find_server(id);
-  return server != nullptr && server->is_voter();
+  return !context.placement || context.placement->is_voter(id);
 }
 
 // The known clocks of the voters, in ascending order. A peer may know the clock of a server that
@@ -74,9 +72,7 @@ ClusterTime estimate_cluster_time(const Context& context) {
     times = list_voter_times(context, /*subtracts_leads=*/false);
   const std::ptrdiff_t agreeing_count = std::ranges::count_if(times, is_close);
   return {unix_seconds, is_close(own_seconds) ? 0 : unix_seconds - own_seconds,
-          context.placement &&
-              2 * agreeing_count > std::ranges::count_if(context.placement->get_map().servers,
-                                                         &ServerEntry::is_voter)};
+          context.placement && 2 * agreeing_count > std::ssize(context.placement->get_voters())};
 }
 
 }  // namespace haul::cluster

@@ -38,7 +38,8 @@ EtcdAgent::EtcdAgent(EtcdConfig config, std::string server_name, Duration replac
 
 void EtcdAgent::set_node_view(NodeView node) {
   const auto get_news = [](const NodeView& view) {
-    return std::tie(view.cluster_id, view.report.is_alive, view.report.finished_epoch);
+    return std::tie(view.cluster_id, view.report.is_alive, view.report.finished_epoch,
+                    view.report.down_peers);
   };
   const std::scoped_lock lock(mutex_);
   has_news_ |= get_news(node) != get_news(node_);
@@ -129,6 +130,17 @@ bool EtcdAgent::was_paused(TimePoint now) const {
   return now - last_round_time_ >= replacement_timeout_ + kRoundInterval;
 }
 
+void EtcdAgent::log_handoff(const cluster::ServerEntry& server) const {
+  if (server.is_member()) return spdlog::info("adding server {} again", server.name);
+  if (server.should_rejoin) {
+    return spdlog::warn(
+        "draining server {} until it returns, since partitions have lost two replicas",
+        server.name);
+  }
+  spdlog::warn("replacing server {}, which has been missing for {} s", server.name,
+               to_seconds(replacement_timeout_));
+}
+
 Expected<> EtcdAgent::supervise_cluster() {
   const Expected<ClusterMap> map =
       registry_.change_map([&](const ClusterMap& latest, const cluster::ServerReports& reports) {
@@ -136,10 +148,7 @@ Expected<> EtcdAgent::supervise_cluster() {
         if (was_paused(now)) replacement_timer_.reset_timeout();
         const bool may_replace = replacement_timer_.take_turn(now, latest, reports);
         std::optional<ClusterMap> next = plan_automatic_change(latest, reports, may_replace);
-        if (next && next->epoch != latest.epoch) {
-          spdlog::warn("replacing server {}, which has been missing for {} s",
-                       next->find_handoff_server()->name, to_seconds(replacement_timeout_));
-        }
+        if (next && next->epoch != latest.epoch) log_handoff(*next->find_handoff_server());
         std::string replacement_failure;
         for (const std::string& name : list_overdue_servers(latest, reports)) {
           if (next || !may_replace) continue;

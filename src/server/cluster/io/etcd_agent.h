@@ -43,6 +43,7 @@ class EtcdAgent {
   // Returns true if it has tried to write the map.
   Expected<bool> restore_map(const NodeView& node, const StoredMap& stored);
   Expected<> publish_report(cluster::ServerReport report);
+  void log_handoff(const cluster::ServerEntry& server) const;
   Expected<> supervise_cluster();
   [[nodiscard]] bool was_paused(TimePoint now) const;
 

@@ -64,7 +64,8 @@ Expected<catalog::ClusterId> parse_cluster_id(const std::string& text) {
 }
 
 Expected<ServerEntry> convert_server(const Json& object) {
-  HAUL_TRY(check_keys(object, {"name", "zone", "listen", "peer", "state", "aliases"}));
+  HAUL_TRY(
+      check_keys(object, {"name", "zone", "listen", "peer", "state", "aliases", "should_rejoin"}));
   const auto listen_address = parse_socket_address(object.at("listen").get<std::string>());
   HAUL_TRY(listen_address);
   const auto peer_address = parse_socket_address(object.at("peer").get<std::string>());
@@ -82,7 +83,8 @@ Expected<ServerEntry> convert_server(const Json& object) {
                      *listen_address,
                      *peer_address,
                      *state,
-                     std::move(aliases)};
+                     std::move(aliases),
+                     object.value("should_rejoin", false)};
 }
 
 Expected<> read_servers(const Json& object, const char* key, std::vector<ServerEntry>& servers) {
@@ -105,6 +107,7 @@ Json format_servers(const std::vector<ServerEntry>& servers) {
                        {"listen", server.listen_address.to_string()},
                        {"peer", server.peer_address.to_string()},
                        {"state", to_string(server.state)}});
+    if (server.should_rejoin) entries.back()["should_rejoin"] = true;
     for (const SocketAddress& alias : server.aliases)
       entries.back()["aliases"].push_back(alias.to_string());
   }

@@ -18,6 +18,8 @@ constexpr std::string_view kEpochSuffix = "/epoch";
 constexpr std::string_view kFirstScanWord = "first_scan";
 constexpr std::string_view kNeededHolderWord = "needs";
 constexpr std::string_view kRefusedPeerWord = "refuses";
+constexpr std::string_view kDownPeerWord = "misses";
+constexpr std::string_view kCurrentWord = "current";
 constexpr Duration kAliveLifetime = 5s;
 constexpr int kMaxChangeAttemptCount = 10;
 
@@ -35,6 +37,10 @@ std::string format_report(const cluster::ServerReport& report) {
   for (const cluster::ServerId peer : report.refused_peers) {
     text += fmt::format(" {} {}", kRefusedPeerWord, peer);
   }
+  for (const cluster::ServerId peer : report.down_peers) {
+    text += fmt::format(" {} {}", kDownPeerWord, peer);
+  }
+  if (report.is_current) text += fmt::format(" {}", kCurrentWord);
   return text;
 }
 
@@ -54,6 +60,10 @@ void parse_report(const std::string& text, cluster::ServerReport& report) {
   numbers.clear();
   for (std::string word; numbers >> word;) {
     report.is_first_scan_running |= word == kFirstScanWord;
+    report.is_current |= word == kCurrentWord;
+    if (cluster::ServerId peer = 0; word == kDownPeerWord && numbers >> peer) {
+      report.down_peers.insert(peer);
+    }
     if (cluster::ServerId holder = 0; word == kNeededHolderWord && numbers >> holder) {
       report.needed_holders.insert(holder);
     }

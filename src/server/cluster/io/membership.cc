@@ -71,7 +71,8 @@ Expected<ClusterMap> start_drain(MapRegistry& registry, const std::string& name,
   return registry.change_map(
       [&](const ClusterMap& map, const ServerReports& reports) -> Expected<ClusterMap> {
         const cluster::ServerEntry* server = map.find_server(name);
-        if (server != nullptr && !server->is_member() && !(is_lost && map.is_leaving(name))) {
+        if (server != nullptr && !server->is_member() && !server->should_rejoin &&
+            !(is_lost && map.is_leaving(name))) {
           return map;
         }
         if (is_lost) HAUL_TRY(require_no_lease(reports, name));

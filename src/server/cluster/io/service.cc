@@ -1,5 +1,6 @@
 #include "server/cluster/io/service.h"
 
+#include <fmt/format.h>
 #include <spdlog/spdlog.h>
 
 #include "server/cluster/io/code_pages.h"
@@ -12,6 +13,17 @@ namespace {
 
 constexpr Duration kReportInterval = 100ms;
 constexpr Duration kRefusalWarningDuration = 30s;
+
+std::string describe_outage(const cluster::NodeStatus& status, bool has_etcd) {
+  return fmt::format(
+      "the trucks of {} partitions wait, since servers {} do not answer; start them{}",
+      status.unavailable_partition_count, fmt::join(status.unreachable_servers, ", "),
+      has_etcd
+          ? ". If that takes over 15 s and no other server takes their place, etcd, a "
+            "majority or a free server in their zones is missing; `haul cluster remove --lost` "
+            "gives up a destroyed one"
+          : ", even on empty disks. With a map in etcd, other servers can take their place");
+}
 
 }  // namespace
 
@@ -98,6 +110,9 @@ ServiceStatus Service::get_status() const {
   ServiceStatus status{node_->get_status(runtime::read_clock()), node_->get_placement()};
   if (!status.node.repair_failure.empty())
     status.warnings.push_back("repair: " + status.node.repair_failure);
+  if (status.node.unavailable_partition_count > 0) {
+    status.warnings.push_back(describe_outage(status.node, etcd_agent_ != nullptr));
+  }
   if (transport_) {
     status.peer_counters = transport_->get_counters();
     for (const auto& [peer, refusal] : transport_->get_refusals()) {
@@ -160,6 +175,7 @@ void Service::log_changes() {
 }
 
 void Service::process(TimePoint now) {
+  if (turn_observer_) turn_observer_();
   node_->process(now);
   if (now < next_report_time_ || !transport_) return;
   next_report_time_ = now + kReportInterval;

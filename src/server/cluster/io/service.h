@@ -32,6 +32,8 @@ class Service final : private Task {
   [[nodiscard]] cluster::Node& get_node() { return *node_; }
   [[nodiscard]] ServiceStatus get_status() const;
   void set_credentials(const tls::CredentialsPtr& credentials);
+  // `observer` runs before each turn of the node, which may report what the store has made durable.
+  void set_turn_observer(std::function<void()> observer) { turn_observer_ = std::move(observer); }
 
  private:
   Service() = default;
@@ -53,6 +55,7 @@ class Service final : private Task {
   std::unique_ptr<EtcdAgent> etcd_agent_;
   std::uint64_t map_version_ = 0;     // As last logged.
   std::optional<bool> is_caught_up_;  // As last logged.
+  std::function<void()> turn_observer_;
   CpuMeter cpu_meter_;
   Duration replacement_timeout_{};
   TimePoint next_report_time_;

@@ -2,6 +2,7 @@
 
 #include <algorithm>
 #include <set>
+#include <utility>
 
 #include "base/sha256.h"
 #include "server/cluster/map/map_history.h"
@@ -230,6 +231,7 @@ Expected<ClusterMap> add_server(ClusterMap map, ServerEntry server) {
   HAUL_TRY(begin_handoff(map));
   std::erase_if(map.servers, [&](const ServerEntry& entry) { return entry.name == server.name; });
   server.state = ServerState::kJoining;
+  server.should_rejoin = false;
   map.servers.push_back(std::move(server));
   return require_valid_map(std::move(map));
 }
@@ -238,6 +240,7 @@ Expected<ClusterMap> drain_server(ClusterMap map, std::string_view name, bool is
   map = make_successor(map);
   auto server = require_server(map, name);
   HAUL_TRY(server);
+  const bool was_temporary = std::exchange((*server)->should_rejoin, false);
   if (is_lost && map.is_leaving(name)) {
     for (auto* entries : {&map.servers, &map.interrupted_handoffs}) {
       for (ServerEntry& entry : *entries) {
@@ -248,6 +251,7 @@ Expected<ClusterMap> drain_server(ClusterMap map, std::string_view name, bool is
     return require_valid_map(std::move(map));
   }
   if (!(*server)->is_member()) {
+    if (was_temporary) return map;
     return make_error(ErrorCause::kInvalidArgument, "server {} is already {}", name,
                       to_string((*server)->state));
   }

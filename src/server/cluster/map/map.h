@@ -45,16 +45,18 @@ struct ServerEntry {
   ServerState state = ServerState::kActive;
   // Further addresses at which trucks reach listen_address, such as an IPv6 or a public one.
   std::vector<SocketAddress> aliases;
+  // It was drained because partitions had lost two replicas, and is added again when it returns.
+  bool should_rejoin = false;
 
-  HAUL_FIELDS(name, zone, listen_address, peer_address, state, aliases)
+  HAUL_FIELDS(name, zone, listen_address, peer_address, state, aliases, should_rejoin)
   [[nodiscard]] bool is_in_handoff() const {
     return state != ServerState::kActive && state != ServerState::kDrained;
   }
   [[nodiscard]] bool is_member() const {
     return state == ServerState::kActive || state == ServerState::kJoining;
   }
-  // Counts for a majority of the servers.
-  [[nodiscard]] bool is_voter() const {
+  // It is a member, or leaves in the running handoff.
+  [[nodiscard]] bool is_in_service() const {
     return state != ServerState::kDrained && state != ServerState::kLost;
   }
   bool operator==(const ServerEntry&) const = default;
@@ -105,7 +107,7 @@ Expected<> check_succession(const ClusterMap& known, const ClusterMap& next);
 // together with the new one. Adding a server that is leaving thus cancels its drain, and
 // conversely.
 Expected<ClusterMap> add_server(ClusterMap map, ServerEntry server);
-// With `is_lost`, also applies to a server that is already leaving.
+// With `is_lost`, also applies to a server that is already leaving. Clears `should_rejoin`.
 Expected<ClusterMap> drain_server(ClusterMap map, std::string_view name, bool is_lost);
 // The server must be drained.
 Expected<ClusterMap> erase_server(ClusterMap map, std::string_view name);

@@ -104,13 +104,24 @@ void list_earlier_sets(const Handoffs& handoffs, std::uint64_t epoch, PartitionI
   }
 }
 
-Membership make_membership(const Zones& zones, const std::set<ServerId>& lost_servers) {
+// The removal of a server makes no other one lose its vote.
+Membership make_membership(Zones zones, const std::set<ServerId>& lost_servers) {
   Membership membership;
-  for (const auto& [zone, servers] : zones) {
+  for (auto& [zone, servers] : zones) {
+    membership.lost_count +=
+        std::erase_if(servers, [&](ServerId server) { return lost_servers.contains(server); });
+    std::ranges::sort(servers);
     std::ranges::copy(servers, std::back_inserter(membership.servers));
   }
-  membership.lost_count = std::erase_if(
-      membership.servers, [&](ServerId server) { return lost_servers.contains(server); });
+  const std::size_t voter_count = std::min(membership.servers.size(), kMaxVoterCount);
+  for (std::size_t rank = 0; membership.voters.size() < voter_count; ++rank) {
+    for (const auto& [zone, servers] : zones) {
+      if (rank < servers.size() && membership.voters.size() < voter_count) {
+        membership.voters.push_back(servers[rank]);
+      }
+    }
+  }
+  std::ranges::sort(membership.voters);
   return membership;
 }
 
@@ -145,6 +156,13 @@ Placement::Placement(ClusterMap map)
         &previous == &handoffs.previous_zones.back()) {
       memberships_.push_back(make_membership(previous, handoffs.lost_servers));
     }
+  }
+  // A merge of diverged maps may have a running handoff only on the other branch.
+  const bool has_earlier_voters = memberships_.size() > 1 && !memberships_[1].voters.empty() &&
+                                  std::ranges::count(map_.branch_epochs, map_.epoch) == 0;
+  voters_ = memberships_[has_earlier_voters ? 1 : 0].voters;
+  for (const std::vector<ServerId>& voters : std::set{voters_, memberships_.front().voters}) {
+    if (voters.size() >= kMinEarlyCommitVoterCount) confirming_sets_.push_back(voters);
   }
   partitions_.resize(map_.partition_count);
   for (PartitionIndex partition = 0; partition < map_.partition_count; ++partition) {

@@ -55,9 +55,21 @@ struct ReplicaSet {
   [[nodiscard]] std::vector<ServerId> list_sources() const;
 };
 
+inline constexpr std::size_t kMaxVoterCount = 9;
+// Fewer have no majority without two replicas of a partition.
+inline constexpr std::size_t kMinEarlyCommitVoterCount = 5;
+
+inline std::size_t get_majority_size(std::size_t server_count) { return server_count / 2 + 1; }
+// That many servers include a member of every majority.
+inline std::size_t get_witness_count(std::size_t server_count) {
+  return server_count - get_majority_size(server_count) + 1;
+}
+
 struct Membership {
   std::vector<ServerId> servers;
   std::size_t lost_count = 0;  // Further members, which were declared lost afterwards.
+  // Sorted; up to kMaxVoterCount of `servers`, taken from each zone in turn.
+  std::vector<ServerId> voters;
 };
 
 // Immutable. Adding or removing one server changes at most one replica of each partition.
@@ -76,6 +88,21 @@ class Placement {
   }
   // The present one, and then the one at which the unfinished handoffs began, on each branch.
   [[nodiscard]] const std::vector<Membership>& get_memberships() const { return memberships_; }
+  // The servers that decide on revocations, documents, clocks and epochs; sorted. They change when
+  // a handoff ends or a server is declared lost, so an outage changes none.
+  [[nodiscard]] const std::vector<ServerId>& get_voters() const { return voters_; }
+  [[nodiscard]] bool is_voter(ServerId server) const {
+    return std::ranges::binary_search(voters_, server);
+  }
+  // A gaining replica may commit new attempts before it has merged. See models/early_commit.m.
+  [[nodiscard]] bool permits_early_commits() const {
+    return map_.branch_epochs.empty() && voters_.size() >= kMinEarlyCommitVoterCount;
+  }
+  // The voters under which a later map could commit early: the present ones, and those after the
+  // running handoff. If it is empty, two replicas prove by themselves that none has.
+  [[nodiscard]] const std::vector<std::vector<ServerId>>& get_confirming_sets() const {
+    return confirming_sets_;
+  }
 
  private:
   ClusterMap map_;
@@ -83,6 +110,8 @@ class Placement {
   std::map<ServerId, std::size_t> server_indexes_;
   std::vector<ReplicaSet> partitions_;
   std::vector<Membership> memberships_;
+  std::vector<ServerId> voters_;
+  std::vector<std::vector<ServerId>> confirming_sets_;
 };
 
 }  // namespace haul::cluster

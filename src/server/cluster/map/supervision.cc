@@ -2,6 +2,8 @@
 
 #include <fmt/format.h>
 
+#include <tuple>
+
 #include "server/cluster/map/map_holders.h"
 
 namespace haul::cluster {
@@ -222,7 +224,116 @@ Expected<> require_no_needed_copy(const ClusterMap& map, const ServerReports& re
   return {};
 }
 
+// A partitioned server may keep its lease, and a restored etcd has none, so the members decide.
+std::set<ServerId> list_down_servers(const ClusterMap& map, const ServerReports& reports) {
+  std::map<ServerId, std::size_t> report_counts;
+  std::size_t server_count = 0;
+  for (const ServerEntry& server : map.servers) {
+    if (!server.is_in_service() || server.state == ServerState::kLost) continue;
+    ++server_count;
+    if (!is_alive(reports, server.name)) continue;
+    const ServerReport& report = reports.at(server.name);
+    for (const ServerId peer : report.down_peers) {
+      report_counts[peer] += report.refused_peers.contains(peer) ? 0 : 1;
+    }
+  }
+  std::set<ServerId> servers;
+  for (const auto& [server, count] : report_counts) {
+    if (count >= get_majority_size(server_count)) servers.insert(server);
+  }
+  return servers;
+}
+
+std::optional<ClusterMap> plan_temporary_drain(const ClusterMap& map,
+                                               const ServerReports& reports) {
+  const std::set<ServerId> down_servers = list_down_servers(map, reports);
+  if (down_servers.size() < 2 || std::ranges::none_of(reports, [](const auto& entry) {
+        return entry.second.is_alive && entry.second.is_current && !entry.second.down_peers.empty();
+      })) {
+    return std::nullopt;
+  }
+  const Placement placement(map);
+  const std::vector<PartitionIndex> stopped = list_stopped_partitions(placement, down_servers);
+  std::map<ServerId, std::size_t> stopped_counts;
+  for (const PartitionIndex index : stopped) {
+    for (const ServerId server : placement.get_partitions()[index].servers) {
+      if (down_servers.contains(server)) ++stopped_counts[server];
+    }
+  }
+  // Of equals, one without a report has been missing for longer.
+  std::set<std::tuple<std::size_t, bool, std::string>, std::greater<>> candidates;
+  for (const auto& [server, count] : stopped_counts) {
+    const std::string& name = placement.find_server(server)->name;
+    candidates.emplace(count, !reports.contains(name), name);
+  }
+  for (const auto& [count, is_overdue, name] : candidates) {
+    Expected<ClusterMap> next = drain_server(map, name, /*is_lost=*/false);
+    if (!next) return std::nullopt;
+    std::ranges::find(next->servers, name, &ServerEntry::name)->should_rejoin = true;
+    const Placement next_placement(*next);
+    const std::vector<ServerId>& voters = next_placement.get_voters();
+    if (!next_placement.permits_early_commits() ||
+        count_common_servers(voters, down_servers) >= get_witness_count(voters.size())) {
+      return std::nullopt;
+    }
+    if (list_stopped_partitions(next_placement, down_servers).size() < stopped.size() &&
+        require_space(map, *next, reports)) {
+      return std::move(*next);
+    }
+  }
+  return std::nullopt;
+}
+
+// Another handoff makes the agents take new epochs, so it waits until no member is down.
+std::optional<ClusterMap> plan_rejoin(const ClusterMap& map, const ServerReports& reports) {
+  if (std::ranges::none_of(map.servers, &ServerEntry::should_rejoin) ||
+      !list_missing_servers(map, reports).empty()) {
+    return std::nullopt;
+  }
+  std::set<ServerId> down_servers;
+  for (const ServerEntry& server : map.servers) {
+    if (!server.is_member()) continue;
+    const std::set<ServerId>& peers = reports.at(server.name).down_peers;
+    down_servers.insert(peers.begin(), peers.end());
+  }
+  const auto is_down = [&](const ServerEntry& server) {
+    return down_servers.contains(compute_server_id(server.name));
+  };
+  for (const ServerEntry& server : map.servers) {
+    if (server.is_member() && is_down(server)) return std::nullopt;
+  }
+  for (const ServerEntry& server : map.servers) {
+    if (!server.should_rejoin || is_down(server)) continue;
+    if (Expected<ClusterMap> next = plan_addition(map, reports, server)) return std::move(*next);
+  }
+  return std::nullopt;
+}
+
 }  // namespace
+
+std::vector<PartitionIndex> list_stopped_partitions(const Placement& placement,
+                                                    const std::set<ServerId>& down_servers) {
+  const auto get_zone = [&](ServerId server) { return placement.find_server(server)->zone; };
+  std::vector<PartitionIndex> partitions;
+  for (PartitionIndex index = 0; const ReplicaSet& replicas : placement.get_partitions()) {
+    ServerList running;
+    std::ranges::copy_if(replicas.servers, std::back_inserter(running),
+                         [&](ServerId server) { return !down_servers.contains(server); });
+    bool is_stopped = running.size() < 2;
+    if (running.size() == 2 && replicas.is_moving()) {
+      const auto gaining_count = std::ranges::count_if(
+          running, [&](ServerId server) { return replicas.is_gaining(server); });
+      const std::string zone = get_zone(running[0]);
+      const auto zone_count =
+          std::ranges::count(replicas.earlier_sets.back().servers, zone, get_zone);
+      is_stopped = gaining_count == 2 ||
+                   (gaining_count == 1 && zone == get_zone(running[1]) && zone_count < 2);
+    }
+    if (is_stopped) partitions.push_back(index);
+    ++index;
+  }
+  return partitions;
+}
 
 bool is_alive(const ServerReports& reports, std::string_view name) {
   const auto report = reports.find(name);
@@ -302,8 +413,10 @@ Expected<ClusterMap> plan_removal(const ClusterMap& map, const ServerReports& re
 
 std::optional<ClusterMap> plan_automatic_change(const ClusterMap& map, const ServerReports& reports,
                                                 bool may_replace) {
+  if (std::optional<ClusterMap> next = plan_rejoin(map, reports)) return next;
   const std::vector<std::string> unfinished = list_unfinished_servers(map, reports);
   if (map.find_handoff_server() != nullptr && unfinished.empty()) return finish_handoff(map);
+  if (std::optional<ClusterMap> next = plan_temporary_drain(map, reports)) return next;
   if (!may_replace || is_partition_suspected(map, reports) ||
       std::ranges::any_of(unfinished, std::bind_front(is_alive, std::cref(reports)))) {
     return std::nullopt;

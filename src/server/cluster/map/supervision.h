@@ -34,6 +34,10 @@ struct ServerReport {
   bool is_first_scan_running = false;  // Until it ends, needed_holders may be incomplete.
   // The peers whose protocol version it has refused within the replacement timeout.
   std::set<ServerId> refused_peers;
+  // See HealthMonitor::list_peers_of_outage().
+  std::set<ServerId> down_peers;
+  // It is a current replica wherever it is not gaining, which none is while a cluster starts.
+  bool is_current = false;
 };
 
 // By server name. A server without an entry has been missing for the replacement timeout.
@@ -69,8 +73,16 @@ Expected<ClusterMap> plan_removal(const ClusterMap& map, const ServerReports& re
 // Finishes a handoff that nothing waits for, or, with `may_replace`, drains a server that stays
 // missing. Replacement stops while more than one server and more than 10% of all are missing, which
 // suggests a partition.
+//
+// If partitions have lost two replicas, it drains the server that lets most of them commit early,
+// and adds that server again once every member answers.
 std::optional<ClusterMap> plan_automatic_change(const ClusterMap& map, const ServerReports& reports,
                                                 bool may_replace);
+
+// The partitions without two replicas outside `down_servers` that could commit: one must have been
+// a replica throughout, and the other must not have joined its zone.
+std::vector<PartitionIndex> list_stopped_partitions(const Placement& placement,
+                                                    const std::set<ServerId>& down_servers);
 
 // Decides `may_replace` for one server's turns at supervision. Servers return from a partition one
 // by one, so the last is the only one missing, and long overdue; it gets a full timeout from the

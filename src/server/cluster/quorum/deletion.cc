@@ -3,6 +3,7 @@
 #include <fmt/ranges.h>
 
 #include "server/cluster/quorum/join.h"
+#include "server/cluster/quorum/map_confirmation.h"
 #include "server/cluster/quorum/policy_records.h"
 #include "server/cluster/quorum/removal_decision.h"
 
@@ -23,6 +24,15 @@ class Deletion : public std::enable_shared_from_this<Deletion> {
         is_takeover_(is_takeover),
         results_(proposals_.size()),
         callback_(std::move(callback)) {}
+
+  // An attempt that a later map commits early may have reached the replicas during their read.
+  void check_map() {
+    confirm_map(context_, [self = shared_from_this()](const Expected<>& result) {
+      if (result) return self->check_holds();
+      for (RemovalProposal& proposal : self->proposals_) proposal.failure = result.error();
+      self->report_results();
+    });
+  }
 
   // This check and that of the locks only spare the intents of versions that stay.
   void check_holds() {
@@ -253,7 +263,7 @@ void delete_versions(Context& context, std::vector<ListedVersion> versions,
   }
   std::make_shared<Deletion>(context, std::move(proposals), /*is_takeover=*/false,
                              std::move(callback))
-      ->check_holds();
+      ->check_map();
 }
 
 void continue_deletion(Context& context, catalog::Version version,

@@ -1,5 +1,7 @@
 #include "server/cluster/quorum/list_operation.h"
 
+#include "server/cluster/quorum/map_confirmation.h"
+
 namespace haul::cluster {
 namespace {
 
@@ -94,7 +96,8 @@ class ListOperation final : public Operation {
       if (++reply_counts_[partition] == quorum_size) --uncovered_count_;
     }
     server->second = {.has_answered = true, .reply = std::move(*reply)};
-    if (has_enough_replies()) build_page();
+    if (has_enough_replies())
+      is_map_proven() || has_all_replies() ? build_page() : advance_timer(kThirdReplicaTimeout);
   }
 
   void handle_timeout() override {
@@ -147,9 +150,19 @@ class ListOperation final : public Operation {
   [[nodiscard]] bool has_enough_replies() const {
     if (uncovered_count_ > 0) return false;
     return scope_ == ListScope::kQuorum || context_.now - start_time_ >= kLastServerTimeout ||
-           std::ranges::all_of(servers_, [&](const auto& entry) {
-             return entry.second.has_answered || context_.is_silent(entry.first);
-           });
+           has_all_replies();
+  }
+
+  [[nodiscard]] bool has_all_replies() const {
+    return std::ranges::all_of(servers_, [&](const auto& entry) {
+      return entry.second.has_answered || context_.is_silent(entry.first);
+    });
+  }
+
+  [[nodiscard]] bool is_map_proven() const {
+    return !needs_map_confirmation(context_) ||
+           std::ranges::all_of(reply_counts_,
+                               [](const auto& entry) { return entry.second == kReplicaCount; });
   }
 
   // A reply leaves out the partitions from which its server departs.
@@ -290,7 +303,11 @@ class ListOperation final : public Operation {
                      std::bind_front(&PageBuilder::set_result, builder, index));
       }
     }
-    builder->finish_version();
+    if (is_map_proven()) return builder->finish_version();
+    confirm_map(context_, [builder](const Expected<>& result) {
+      if (!result) builder->error = result.error();
+      builder->finish_version();
+    });
   }
 
   const ListScope scope_;

@@ -197,6 +197,15 @@ ReplicaStanding LocalCopies::get_standing(PartitionIndex partition) const {
   return standing;
 }
 
+ReplicaStanding LocalCopies::get_standing(PartitionIndex partition, const std::string& truck,
+                                          upload::Ordinal ordinal) const {
+  ReplicaStanding standing = get_standing(partition);
+  if (standing.may_commit || !catch_up_state_.may_commit_early(partition)) return standing;
+  standing.may_commit = standing.is_early = catch_up_state_.is_new_attempt(truck, ordinal);
+  standing.needs_new_epoch = !standing.is_early;
+  return standing;
+}
+
 const storage::ExportRecord* LocalCopies::find_archived_copy(const UploadState& state) const {
   const storage::ExportRecord* object = state.find_object();
   if (object == nullptr || object->is_copy) return object;

@@ -52,6 +52,9 @@ class LocalCopies {
   [[nodiscard]] ReplicaStanding get_standing(const std::string& truck) const {
     return get_standing(context_.placement->get_partition(truck));
   }
+  // For the acknowledgements of one attempt, which may commit early.
+  [[nodiscard]] ReplicaStanding get_standing(PartitionIndex partition, const std::string& truck,
+                                             upload::Ordinal ordinal) const;
   // The object that may stand in for this disk's bytes; null if there is none.
   [[nodiscard]] const storage::ExportRecord* find_archived_copy(const UploadState& state) const;
   [[nodiscard]] bool needs_repair(const storage::UploadRecord& record) const;

@@ -1,5 +1,7 @@
 #include "server/cluster/quorum/reserve_operation.h"
 
+#include "server/cluster/quorum/epoch_votes.h"
+#include "server/cluster/quorum/map_confirmation.h"
 #include "server/cluster/quorum/quorum.h"
 #include "upload/protocol/report_stamp.h"
 
@@ -37,6 +39,9 @@ Expected<Ordinal> select_first_proposal(const Context& context,
 
 // Proposes a value, which each replica grants only if it is above all that it knows. The first
 // proposal is a guess: a denial writes nothing, and tells what to exceed.
+//
+// An epoch also needs a majority of the voters. They know those since the upgrade or the last
+// rebuild, so one current replica, or two stale ones, suffice for an agent with state.
 class ReserveOperation final : public Operation {
  public:
   ReserveOperation(Context& context, GrantRequest request, Callback<Ordinal> callback)
@@ -51,10 +56,14 @@ class ReserveOperation final : public Operation {
       replicas_.push_back({server});
       context_.send_message(server, get_id(), request_);
     }
+    if (needs_votes()) {
+      votes_.send_requests(get_id(), {request_.key.truck, request_.ordinal.get_epoch()});
+    }
     start_timer(kPollInterval);
   }
 
   void resend_request(ServerId peer) override {
+    votes_.resend_request(peer);
     const auto replica = std::ranges::find(replicas_, peer, &Replica::server);
     if (replica != replicas_.end() && replica->is_awaited) {
       context_.send_message(peer, get_id(), request_);
@@ -62,38 +71,52 @@ class ReserveOperation final : public Operation {
   }
 
   void handle_reply(ServerId sender, MessageBody& body) override {
-    auto* reply = std::get_if<GrantReply>(&body);
     const auto replica = std::ranges::find(replicas_, sender, &Replica::server);
-    if (reply == nullptr || replica == replicas_.end() || reply->ordinal != request_.ordinal)
+    if (auto* vote = std::get_if<VoteReply>(&body);
+        vote != nullptr && vote->epoch == request_.ordinal.get_epoch()) {
+      highest_ordinal_ =
+          std::max(highest_ordinal_, Ordinal::create(vote->highest_epoch, 0).value_or(Ordinal{}));
+      votes_.handle_reply(sender, std::move(*vote));
+    } else if (auto* reply = std::get_if<GrantReply>(&body); reply != nullptr &&
+                                                             replica != replicas_.end() &&
+                                                             reply->ordinal == request_.ordinal) {
+      replica->is_awaited = false;
+      highest_ordinal_ = std::max(highest_ordinal_, reply->highest_ordinal);
+      if (!replica->reply.is_granted) replica->reply = std::move(*reply);
+    } else {
       return;
+    }
     if (const std::optional<Error> error = context_.find_suspension()) {
       return end_reservation(make_unexpected(*error));
     }
-    replica->is_awaited = false;
-    highest_ordinal_ = std::max(highest_ordinal_, reply->highest_ordinal);
-    if (!replica->reply.is_granted) replica->reply = std::move(*reply);
-    if (is_granted()) return end_reservation(request_.ordinal);
+    if (has_votes() && has_granting_pair(/*needs_current=*/true)) {
+      return is_map_proven() || !expects_reply() ? report_grant()
+                                                 : advance_timer(kThirdReplicaTimeout);
+    }
     const auto full_count = std::ranges::count_if(replicas_, [](const Replica& entry) {
       return entry.reply.failure && entry.reply.failure->cause == ErrorCause::kNoSpace;
     });
     if (static_cast<std::size_t>(full_count) >= get_quorum_size(replicas_.size())) {
       return end_reservation(make_unexpected(describe_failure()));
     }
-    const auto current_count = std::ranges::count_if(
-        replicas_, [](const Replica& entry) { return entry.reply.standing.is_current; });
-    if (is_denied() &&
-        static_cast<std::size_t>(current_count) >= get_quorum_size(replicas_.size())) {
+    if (is_denied() && count_current_replicas() >= get_quorum_size(replicas_.size())) {
       advance_timer(from_seconds(to_seconds(kContentionDelay * denial_count_) *
                                  context_.random.draw_fraction()));
     }
   }
 
   void handle_timeout() override {
+    if (context_.placement && has_votes() && has_replica_grants() && !context_.find_suspension())
+      return report_grant();
     if (context_.now >= expiry_time_) return end_reservation(make_unexpected(describe_failure()));
     const auto grant_count = std::ranges::count_if(
         replicas_, [](const Replica& replica) { return replica.reply.is_granted; });
-    // Two grants that do not count together cannot be repeated.
-    if (is_denied() || grant_count >= 2) return raise_proposal();
+    // Grants that do not count together cannot be repeated.
+    if (is_denied() || (grant_count >= 2 && !has_replica_grants()) ||
+        (votes_.has_grant_majority() && !has_votes())) {
+      return raise_proposal();
+    }
+    votes_.poll_voters();
     for (Replica& replica : replicas_) {
       if (replica.reply.is_granted || std::exchange(replica.is_awaited, true)) continue;
       context_.send_message(replica.server, get_id(), request_);
@@ -110,15 +133,61 @@ class ReserveOperation final : public Operation {
 
   [[nodiscard]] bool is_denied() const { return highest_ordinal_ >= request_.ordinal; }
 
-  [[nodiscard]] bool is_granted() const {
+  [[nodiscard]] bool needs_votes() const {
+    return request_.key.name.empty() && !context_.config.is_single;
+  }
+  [[nodiscard]] bool has_votes() const { return !needs_votes() || votes_.is_granted(); }
+
+  [[nodiscard]] std::size_t count_current_replicas() const {
+    return std::ranges::count_if(
+        replicas_, [](const Replica& entry) { return entry.reply.standing.is_current; });
+  }
+
+  [[nodiscard]] bool expects_reply() const {
+    return std::ranges::any_of(replicas_, [&](const Replica& entry) {
+      return entry.is_awaited && !context_.is_silent(entry.server);
+    });
+  }
+
+  [[nodiscard]] bool has_granting_pair(bool needs_current) const {
     bool has_quorum = false;
     visit_quorums(replicas_.size(), [&](std::size_t first, std::size_t second) {
       const GrantReply& left = replicas_[first].reply;
       const GrantReply& right = replicas_[second].reply;
       has_quorum |= left.is_granted && right.is_granted &&
+                    (!needs_current || (left.standing.is_current && right.standing.is_current)) &&
                     can_commit_together(first, left.standing, second, right.standing);
     });
     return has_quorum;
+  }
+
+  [[nodiscard]] bool has_replica_grants() const {
+    if (has_granting_pair(/*needs_current=*/true)) return true;
+    return needs_votes() && !request_.needs_history && !is_denied() &&
+           (has_granting_pair(/*needs_current=*/false) ||
+            std::ranges::any_of(replicas_, [](const Replica& entry) {
+              return entry.reply.is_granted && entry.reply.standing.is_current;
+            }));
+  }
+
+  // No session number commits early.
+  [[nodiscard]] bool is_map_proven() const {
+    return needs_votes() || !request_.needs_history || !needs_map_confirmation(context_) ||
+           count_current_replicas() == kReplicaCount;
+  }
+
+  void report_grant() {
+    const ReplicaSet& replicas = context_.placement->get_replicas(request_.key.truck);
+    for (const ServerId server : replicas.servers) {
+      if (!needs_votes() || !replicas.is_gaining(server)) continue;
+      context_.send_message(server, 0,
+                            EpochNotice{{request_.key.truck, request_.ordinal.get_epoch()}});
+    }
+    if (is_map_proven()) return end_reservation(request_.ordinal);
+    finish();
+    confirm_map(context_,
+                [callback = std::move(callback_), ordinal = request_.ordinal](
+                    const Expected<>& result) { callback(result.map([&] { return ordinal; })); });
   }
 
   void raise_proposal() {
@@ -135,7 +204,15 @@ class ReserveOperation final : public Operation {
 
   [[nodiscard]] Error describe_failure() const {
     Error error = context_.make_unavailable_error(
-        fmt::format("no two current replicas of truck {:?} grant an ordinal", request_.key.truck));
+        has_replica_grants()
+            ? fmt::format("no majority of the voters grants an epoch to truck {:?}",
+                          request_.key.truck)
+            : fmt::format("no two current replicas of truck {:?} grant an ordinal",
+                          request_.key.truck));
+    if (has_replica_grants()) {
+      votes_.describe_failure(error);
+      return error;
+    }
     for (const Replica& replica : replicas_) {
       const GrantReply& reply = replica.reply;
       std::string state = reply.standing.is_current ? "answers" : "is catching up";
@@ -158,6 +235,7 @@ class ReserveOperation final : public Operation {
   Callback<Ordinal> callback_;
   const TimePoint expiry_time_;
   std::vector<Replica> replicas_;
+  EpochVotes votes_{context_};
   Ordinal highest_ordinal_;
   int denial_count_ = 0;
 };

@@ -1,4 +1,4 @@
-// Reserves an epoch for an agent, or an ordinal of one name, on two current replicas.
+// Reserves an epoch for an agent, or an ordinal of one name.
 #pragma once
 
 #include "server/cluster/core/context.h"

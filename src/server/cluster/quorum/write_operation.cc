@@ -13,6 +13,8 @@ constexpr std::uint64_t kMaxControlFileSize = 256 * kKibibyte;
 constexpr Duration kRecoveryInterval = 150ms;
 // After this long without progress, the truck sends again what no answering replica holds.
 constexpr Duration kWriteBackTimeout = 3s;
+// After this long without a quorum, an agent is asked for an attempt that can commit early.
+constexpr Duration kNewEpochDelay = 1s;
 // Reopening cannot speed up replicas that are only slow, so they get this many operation timeouts.
 constexpr int kSlowReplicaTimeoutFactor = 4;
 // Replaces kWriteBackTimeout once the archive has answered, since it then reports only whole
@@ -279,7 +281,9 @@ void WriteOperation::report_open(const WriteStatus* commit) {
   const bool may_restore_commit =
       reply.may_restore_prefix &&
       quorum_.get_highest(&WriteStatus::required_size) >= known_committed_offset_;
-  if (committed_offset_ < known_committed_offset_ && !may_restore_commit) {
+  const bool is_early = quorum_.count_statuses(
+                            [](const WriteStatus& status) { return status.standing.is_early; }) > 0;
+  if (committed_offset_ < known_committed_offset_ && !may_restore_commit && !is_early) {
     context_.record_lost_commit(stream_.opening.key, known_committed_offset_, committed_offset_);
   }
   if (AppendWindow& window = stream_.window; committed_offset_ > window.get_end()) {
@@ -359,6 +363,7 @@ void WriteOperation::handle_timeout() {
   if (waiting_time < kRecoveryInterval) return;
   const Duration timeout = context_.config.operation_timeout;
   if (phase_ == Phase::kDraining) return waiting_time < timeout ? void() : end_operation();
+  if (waiting_time >= kNewEpochDelay && needs_new_epoch()) return request_new_epoch();
 
   const std::size_t quorum_size = get_quorum_size(followers_.size());
   const auto stalled_count = std::ranges::count_if(followers_, [&](const WriteFollower& follower) {
@@ -374,6 +379,34 @@ void WriteOperation::handle_timeout() {
     return fail_writer(*refusal, /*should_reopen=*/false);
   }
   fail_writer(context_.make_unavailable_error(describe_followers()), /*should_reopen=*/true);
+}
+
+// Only an agent can take another epoch, and it counts no steps.
+bool WriteOperation::needs_new_epoch() const {
+  const upload::Ordinal ordinal = stream_.opening.ordinal;
+  const auto is_silent = [this](const WriteFollower& follower) {
+    return context_.is_silent(follower.get_server());
+  };
+  return quorum_.count_statuses(
+             [](const WriteStatus& status) { return status.standing.needs_new_epoch; }) == 1 &&
+         ordinal.get_epoch() > 0 && ordinal.value % (1U << upload::Ordinal::kStepBits) == 0 &&
+         std::ranges::count_if(followers_, is_silent) == 1 && count_working_followers() == 1;
+}
+
+// An agent takes a new epoch if the first Opened of an upload shows a higher one. After any other
+// failure it starts the upload again, with the same id.
+void WriteOperation::request_new_epoch() {
+  const bool checks_order = phase_ == Phase::kOpening && stream_.opening.checks_order;
+  if (checks_order) {
+    resources_.reply_sink(
+        {writer_id_, ingest::OpenedReply{.resume_state = Sha256State{},
+                                         .outranking_epoch = upload::Ordinal::kMaxEpoch}});
+  }
+  fail_writer(
+      {ErrorCause::kUnavailable,
+       fmt::format("two replicas of truck {:?} do not answer, so the upload needs a new attempt",
+                   stream_.opening.key.truck)},
+      /*should_reopen=*/checks_order);
 }
 
 void WriteOperation::recover_followers() {

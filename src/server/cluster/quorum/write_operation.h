@@ -53,6 +53,9 @@ class WriteOperation final : public Operation {
   void report_commit();
   void report_check_progress(std::size_t rank, std::uint64_t checked_size);
   void report_restore_progress(std::uint64_t restored_size);
+  // The attempt cannot commit, but one of a new epoch could commit early.
+  [[nodiscard]] bool needs_new_epoch() const;
+  void request_new_epoch();
   void recover_followers();
   void trim_window();
   // True if the truck waits for the replicas, not the reverse.

@@ -67,7 +67,8 @@ TEST_F(AgeMergerTest, IgnoresTheAgeOfAnEarlierSave) {
   cluster_.run_for(200s);
   // Replica 2 keeps the first save, and answers.
   cluster_.set_filter([](std::size_t, std::size_t to, const PeerMessage& message) {
-    return to != 2 || std::holds_alternative<ChangesRequest>(message.body);
+    return to != 2 || std::holds_alternative<ChangesRequest>(message.body) ||
+           std::holds_alternative<EpochsRequest>(message.body);
   });
   ASSERT_TRUE(cluster_.upload_file(0, file_).is_completed);
   cluster_.cut_power(0);

@@ -67,6 +67,8 @@ Expected<> NodeMetadata::load_metadata() {
     value_ = {.server_name = context_.config.name, .is_blank = true};
   }
   HAUL_TRY(check_owner());
+  previous_state_ = std::exchange(value_.resumable_state, std::nullopt);
+  if (context_.config.may_be_restored) previous_state_.reset();
   if (value_.starts.size() == kMaxStartCount) value_.starts.erase(value_.starts.begin());
   value_.starts.push_back({context_.incarnation, context_.store.get_change_sequence()});
   write_changes();
@@ -101,6 +103,13 @@ void NodeMetadata::set_map(const ClusterMap& map) {
 void NodeMetadata::set_unfilled_partitions(const std::vector<PartitionIndex>& partitions) {
   if (value_.unfilled_partitions == partitions) return;
   value_.unfilled_partitions = partitions;
+  has_changed_cursors_ = true;
+  next_write_time_ = context_.now;
+}
+
+void NodeMetadata::set_resumable_state(std::optional<ResumableState> state) {
+  if (value_.resumable_state == state) return;
+  value_.resumable_state = std::move(state);
   has_changed_cursors_ = true;
   next_write_time_ = context_.now;
 }

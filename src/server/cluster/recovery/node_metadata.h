@@ -3,6 +3,7 @@
 
 #include <map>
 
+#include "server/cluster/core/catch_up_state.h"
 #include "server/cluster/core/context.h"
 
 namespace haul::cluster {
@@ -17,6 +18,8 @@ class NodeMetadata {
   void set_map(const ClusterMap& map);
   // See CatchUpState. Only a call that precedes set_map() may add partitions.
   void set_unfilled_partitions(const std::vector<PartitionIndex>& partitions);
+  // Only a call that precedes set_map() may lower it.
+  void set_resumable_state(std::optional<ResumableState> state);
   void set_cluster_id(const ClusterId& id);
   // `foreign_cluster_id` is the host's previous one, if peers have refilled the disk without a
   // loss.
@@ -35,6 +38,10 @@ class NodeMetadata {
   }
   [[nodiscard]] const std::vector<PartitionIndex>& get_unfilled_partitions() const {
     return value_.unfilled_partitions;
+  }
+  // What the previous process left, unless the disk may be a backup.
+  [[nodiscard]] const std::optional<ResumableState>& get_previous_state() const {
+    return previous_state_;
   }
   [[nodiscard]] ChangeCursor get_cursor(ServerId peer) const;
   // True once this incarnation, the cluster id and the latest map are durable.
@@ -60,8 +67,9 @@ class NodeMetadata {
     bool is_blank = false;
     std::optional<ClusterId> foreign_cluster_id;
     std::vector<PartitionIndex> unfilled_partitions;
+    std::optional<ResumableState> resumable_state;
     HAUL_FIELDS(server_name, starts, cursors, map, cluster_id, is_blank, foreign_cluster_id,
-                unfilled_partitions)
+                unfilled_partitions, resumable_state)
   };
 
   static std::optional<Value> decode_value(Bytes stored);
@@ -70,6 +78,7 @@ class NodeMetadata {
 
   Context& context_;
   Value value_;
+  std::optional<ResumableState> previous_state_;
   std::uint64_t revision_ = 1;
   std::uint64_t durable_revision_ = 0;
   std::uint64_t id_revision_ = 0;

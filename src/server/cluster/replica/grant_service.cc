@@ -32,10 +32,17 @@ void GrantService::handle_request(const Requester& requester, const GrantRequest
   if (is_new) start_grant(queue);
 }
 
+// The voters know the epochs that a stale replica may lack.
+bool GrantService::may_grant(const Queues::value_type& queue) {
+  const PendingGrant& grant = queue.second.front();
+  return queue.first.name.empty() && !grant.needs_history ? grant.reply.standing.may_commit
+                                                          : grant.reply.standing.is_current;
+}
+
 void GrantService::start_grant(Queues::iterator queue) {
   GrantReply& reply = queue->second.front().reply;
   reply.standing = copies_.get_standing(queue->first.truck);
-  if (!reply.standing.is_current) return finish_grant(queue, std::nullopt);
+  if (!may_grant(*queue)) return finish_grant(queue, std::nullopt);
   const bool lacks_history =
       queue->second.front().needs_history && context_.recovery.is_check_pending();
   if (lacks_history && !context_.recovery.awaits_only_old_manifests()) {
@@ -72,10 +79,10 @@ void GrantService::decide_grant(Queues::iterator queue) {
 }
 
 void GrantService::finish_grant(Queues::iterator queue, const std::optional<Error>& error) {
+  queue->second.front().reply.standing = copies_.get_standing(queue->first.truck);
+  queue->second.front().reply.is_granted &= may_grant(*queue);
   PendingGrant grant = std::move(queue->second.front());
   queue->second.erase(queue->second.begin());
-  grant.reply.standing = copies_.get_standing(queue->first.truck);
-  grant.reply.is_granted &= grant.reply.standing.is_current;
   HAUL_CHECK(!grant.reply.is_granted || grant.reply.ordinal > grant.reply.highest_ordinal);
   if (error) grant.reply.failure = Failure::from_error(*error);
   context_.send_reply(grant.requester, std::move(grant.reply));

@@ -5,7 +5,7 @@
 
 namespace haul::cluster {
 
-// Grants a value only while current, and only above all that this disk has granted or stored for
+// Grants a value only above all that this disk has granted or stored for
 // the truck or the name. The requests for one key run in turn, so no value is granted twice.
 class GrantService {
  public:
@@ -21,6 +21,7 @@ class GrantService {
   };
   using Queues = std::map<VersionKey, std::vector<PendingGrant>>;
 
+  [[nodiscard]] static bool may_grant(const Queues::value_type& queue);
   void start_grant(Queues::iterator queue);
   void decide_grant(Queues::iterator queue);
   void finish_grant(Queues::iterator queue, const std::optional<Error>& error);

@@ -32,8 +32,8 @@ void ReplicaService::handle_request(const Requester& requester, SyncRequest requ
     context_.offering_servers[context_.placement->get_partition(request.key.truck)].insert(
         requester.server);
   }
-  const auto sync =
-      std::make_shared<PendingSync>(PendingSync{requester, request.key, context_.now});
+  const auto sync = std::make_shared<PendingSync>(
+      PendingSync{requester, request.key, context_.now, request.state.latest_attempt.ordinal});
   auto handle_merge = [this, sync, size = request.repair_size,
                        is_offer = request.is_offer](Expected<LocalCopies::MergeResult> merge) {
     if (!merge) return answer_sync(sync, make_unexpected(merge.error()));
@@ -68,7 +68,9 @@ void ReplicaService::answer_sync(const std::shared_ptr<PendingSync>& sync,
 
 void ReplicaService::send_sync_reply(const PendingSync& sync, const Expected<UploadRecord>& record,
                                      const Expected<>& result) {
-  SyncReply reply{copies_.get_standing(sync.key.truck)};
+  const std::string& truck = sync.key.truck;
+  SyncReply reply{
+      copies_.get_standing(context_.placement->get_partition(truck), truck, sync.ordinal)};
   if (record) reply.copy = copies_.describe_copy(*record);
   if (!record || !result)
     reply.failure = Failure::from_error(result ? record.error() : result.error());

@@ -26,6 +26,7 @@ class ReplicaService {
     Requester requester;
     VersionKey key;
     TimePoint request_time;
+    upload::Ordinal ordinal;  // Of the latest attempt in the request.
     bool is_answered = false;
   };
 

@@ -451,7 +451,10 @@ bool ReplicaWriter::send_status() {
       status_.accepted_size - std::min(status_.accepted_size, unreleased_bytes_);
   WriteStatus status = status_;
   status_.appended_state.reset();
-  if (is_loaded_) status.standing = services_.copies.get_standing(partition_);
+  if (is_loaded_) {
+    status.standing = services_.copies.get_standing(partition_, get_key().truck,
+                                                    attempt_state_.latest_attempt.ordinal);
+  }
   if (sealing_ == Step::kSucceeded) status.phase = AttemptPhase::kCompleted;
   if (record_.state.is_stopped(attempt_state_.latest_attempt)) {
     status.phase = AttemptPhase::kRemoved;

@@ -82,7 +82,13 @@ void TestCluster::start_server(std::size_t index, bool knows_map) {
   set_deadline(index, now_);
 }
 
+void TestCluster::resume_server(std::size_t index) {
+  start_server(index);
+  servers_[index].may_resume = true;
+}
+
 void TestCluster::cut_power(std::size_t index) {
+  servers_[index].may_resume = false;
   servers_[index].node.reset();
   servers_[index].archive.reset();
   servers_[index].store.reset();
@@ -113,6 +119,7 @@ void TestCluster::send_frame(std::size_t from, ServerId recipient, PeerFrame fra
       (frame.frame_number != 0 && links_to_reset_.erase({from, to}) > 0)) {
     return;
   }
+  if (!servers_[to].may_resume) frame.recipient_predecessor = 0;
   const auto is_withheld = [&](const PeerMessage& message) { return !filter_(from, to, message); };
   if (filter_ && std::erase_if(frame.messages, is_withheld) > 0) filtered_links_.emplace(from, to);
   const SharedBytes encoded = SharedBytes::take(encode_peer_frame(frame));

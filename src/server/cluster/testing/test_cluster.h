@@ -59,6 +59,8 @@ class TestCluster {
   void start_server(std::size_t index, bool knows_map = true);
   NodeConfig& get_node_config() { return config_.node; }  // For later starts.
   void cut_power(std::size_t index);
+  // Starts it on a host that proves its disk unchanged, so that it may resume its predecessor.
+  void resume_server(std::size_t index);
   // Restarts it with an empty disk.
   void wipe_server(std::size_t index, bool knows_map = true);
   // Each of these two also ends the effect of the other.
@@ -149,6 +151,7 @@ class TestCluster {
     std::unique_ptr<Node> node;
     std::unique_ptr<TestArchive> archive;
     Duration send_delay{};
+    bool may_resume = false;
     TimePoint deadline = kNever;
   };
 
