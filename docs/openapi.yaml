@@ -5,7 +5,8 @@ info:
   description: >-
     Every server of a cluster gives the same answers. Later releases may add fields to responses.
     A parameter that is unknown or repeated is refused. Query values are percent-encoded bytes.
-    A certificate with the role viewer gets status 403 for every method but GET and HEAD.
+    A certificate with the role viewer gets status 403 for every method but GET and HEAD; a dispatcher may also create and cancel requests,
+    refresh a listing and add a hold. The header Haul-User names a person in the access log, beside the certificate.
 servers:
   - url: https://haul-server:7401
     description: The name in every server certificate. Connect it to a server's admin_listen address.
@@ -246,6 +247,7 @@ paths:
       parameters:
         - $ref: "#/components/parameters/cursor"
         - {name: truck, in: query, schema: {type: string}, description: Only this one.}
+        - $ref: "#/components/parameters/selector"
         - name: skip_server
           in: query
           schema: {type: array, items: {type: string}}
@@ -382,6 +384,45 @@ paths:
             application/json:
               schema: {$ref: "#/components/schemas/Configuration"}
         default: {$ref: "#/components/responses/Error"}
+  /v1/labels:
+    get:
+      operationId: listLabels
+      summary: List the trucks that have labels, also those that have never reported
+      parameters:
+        - $ref: "#/components/parameters/selector"
+        - $ref: "#/components/parameters/cursor"
+      responses:
+        "200": {$ref: "#/components/responses/Labels"}
+        default: {$ref: "#/components/responses/Error"}
+    put:
+      operationId: changeLabels
+      summary: Set labels of up to 200 trucks
+      parameters:
+        - {name: truck, in: query, required: true, schema: {type: array, items: {type: string}}}
+        - {name: label, in: query, required: true, schema: {type: array, items: {type: string}}, description: "KEY=VALUE, or KEY= to delete it."}
+      responses:
+        "200": {$ref: "#/components/responses/Labels"}
+        default: {$ref: "#/components/responses/Error"}
+  /v1/groups:
+    get:
+      operationId: listGroups
+      summary: List the configurations of groups and rollouts
+      responses:
+        "200": {$ref: "#/components/responses/Groups"}
+        default: {$ref: "#/components/responses/Error"}
+    put:
+      operationId: setGroup
+      summary: Replace the configuration of a group, which ends its rollout, or with percent that rollout
+      parameters:
+        - $ref: "#/components/parameters/selector"
+        - {name: percent, in: query, schema: {type: integer, minimum: 0, maximum: 100}}
+      requestBody:
+        description: As for /v1/configuration.
+        content:
+          application/toml: {}
+      responses:
+        "200": {$ref: "#/components/responses/Groups"}
+        default: {$ref: "#/components/responses/Error"}
   /v1/certificates:
     post:
       operationId: deliverCertificates
@@ -405,6 +446,7 @@ components:
   securitySchemes:
     operatorCertificate: {type: mutualTLS, description: A certificate with the role operator.}
   parameters:
+    selector: {name: selector, in: query, schema: {type: string}, description: "KEY=VALUE[,...]: the trucks with all of these labels."}
     truck: {name: truck, in: query, required: true, schema: {type: string}}
     name: {name: name, in: query, required: true, schema: {type: string}}
     sha256: {name: sha256, in: query, schema: {type: string, pattern: "^[0-9a-fA-F]{64}$"}}
@@ -465,6 +507,39 @@ components:
                     pattern: {type: string}
                     max_age: {type: string}
                     max_age_ms: {type: integer}
+    Labels:
+      description: One page, by name.
+      content:
+        application/json:
+          schema:
+            type: object
+            required: [trucks, next_cursor]
+            properties:
+              trucks:
+                type: array
+                items:
+                  type: object
+                  properties:
+                    name: {type: string}
+                    labels: {type: object, additionalProperties: {type: string}}
+              next_cursor: {type: [string, "null"]}
+    Groups:
+      description: All layers, in rising precedence.
+      content:
+        application/json:
+          schema:
+            type: object
+            required: [groups]
+            properties:
+              groups:
+                type: array
+                items:
+                  type: object
+                  properties:
+                    selector: {type: string, description: Empty for the whole fleet.}
+                    percent: {type: [integer, "null"], description: Of a rollout.}
+                    stop_cause: {type: [string, "null"], description: Set once the rollout has stopped.}
+                    text: {type: string}
     Archive:
       description: The archive's location and its latest round of verification.
       content:
@@ -589,6 +664,8 @@ components:
                  fallbacks, agent_version, oldest_file, last_error, certificate, revoked, documents]
       properties:
         name: {type: string}
+        labels: {type: object, additionalProperties: {type: string}}
+        blocked_by: {type: [string, "null"], description: "Why it uploads nothing; fleet.md has the causes."}
         last_contact: {type: string, format: date-time}
         connection_count: {type: integer}
         backlog_file_count: {type: integer}
@@ -611,6 +688,7 @@ components:
               kind: {type: string, description: "subflow, plain, unusable, or empty if unknown."}
               bytes_per_second: {type: integer}
               month_bytes: {type: integer, description: Billed in the current billing month.}
+              previous_month_bytes: {type: [integer, "null"], description: Null from an agent of 0.2.}
               monthly_quota_bytes: {type: [integer, "null"]}
               quota_state: {type: string, description: "unmetered, available, reserve, exhausted, or empty."}
         fallbacks: {type: object, additionalProperties: {type: integer}, description: By cause.}
@@ -640,7 +718,7 @@ components:
         revoked: {type: boolean, description: "That certificate is revoked, or the truck suspended."}
         documents:
           type: object
-          description: By kind (fleet_configuration, truck_configuration, certificate), those that exist.
+          description: By kind (fleet_configuration, group_configuration, truck_configuration, certificate), those that exist.
           additionalProperties:
             type: object
             required: [version, state, applied_version, error]

@@ -51,6 +51,21 @@ def test_viewer_reads_everything_and_changes_nothing(testbed):
     assert list_uploads(server) == [upload]
 
 
+def test_dispatcher_reads_and_requests_and_changes_nothing_else(testbed):
+    server, upload = start_server_with_file(testbed)
+    arguments = ["--admin", server.admin_address, "--truck", "truck-1",
+                 "--credentials", testbed.get_credentials("dispatcher")]
+    assert json.loads(testbed.run_haul("list", "--json", *arguments).stdout) == upload
+    assert testbed.run_haul("request", *arguments, "*.mp4").returncode == 0
+    result = testbed.run_haul("erase", *arguments, "--yes")
+    assert result.returncode == 1 and "needs the role operator" in result.stdout + result.stderr
+    assert {(method, path) for method, path in CHANGING_OPERATIONS
+            if send_request(server, path, method=method, role="dispatcher")[0].status != 403} == {
+        ("POST", "/v1/requests"), ("DELETE", "/v1/request"), ("POST", "/v1/spool/refresh"),
+        ("POST", "/v1/holds")}
+    assert list_uploads(server) == [upload]
+
+
 def test_log_names_who_downloaded_removed_or_was_refused(testbed):
     server, upload = start_server_with_file(testbed)
     version = FILE | {"upload_id": upload["upload_id"]}

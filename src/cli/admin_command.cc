@@ -1,6 +1,7 @@
 // haul get, haul remove, haul list and haul status
 #include <memory>
 
+#include "admin/client/bulk_download.h"
 #include "admin/client/download.h"
 #include "admin/client/report.h"
 #include "admin/client/retrieval.h"
@@ -15,6 +16,10 @@ struct Arguments {
   std::optional<std::string> sha256;
   std::optional<std::string> upload_id;
   std::string name;
+  // Of get, which takes several of each with an output directory.
+  std::vector<std::string> trucks;
+  std::vector<std::string> operands;
+  std::optional<std::string> output_directory;
   std::string name_prefix;
   std::optional<std::string> since;
   std::optional<std::string> until;
@@ -26,16 +31,46 @@ struct Arguments {
   bool is_json = false;
 };
 
-Expected<catalog::VersionFilter> make_filter(const Arguments& arguments) {
-  catalog::VersionFilter filter{.truck = *arguments.truck, .name = arguments.name};
+Expected<catalog::VersionFilter> make_filter(const Arguments& arguments, const std::string& truck,
+                                             const std::string& name) {
+  catalog::VersionFilter filter{.truck = truck, .name = name};
   HAUL_TRY(parse_option("--sha256", arguments.sha256, parse_sha256, filter.sha256));
   HAUL_TRY(
       parse_option("--upload-id", arguments.upload_id, admin::parse_upload_id, filter.upload_id));
   return filter;
 }
 
+Expected<> run_bulk_get(admin::Client& client, const Arguments& arguments) {
+  if (arguments.sha256 || arguments.upload_id || arguments.should_follow)
+    return make_error(ErrorCause::kInvalidArgument,
+                      "--output-dir excludes --sha256, --upload-id and --follow");
+  admin::BulkDownload download{
+      arguments.trucks, {}, arguments.allow_partial, *arguments.output_directory};
+  download.selection.query.name_prefix = arguments.name_prefix;
+  HAUL_TRY(parse_option("--since", arguments.since, admin::parse_time, download.selection.since));
+  HAUL_TRY(parse_option("--until", arguments.until, admin::parse_time, download.selection.until));
+  // The operands continue the list of --truck.
+  for (const std::string& truck : arguments.operands) {
+    const auto page = client.list_versions({.truck = truck, .limit = 1});
+    HAUL_TRY(page);
+    if (page->entries.empty() && !page->next) {
+      fmt::print(stderr, "warning: the truck {:?} has no saved file; --prefix selects file names\n",
+                 truck);
+    }
+    download.trucks.push_back(truck);
+  }
+  return admin::download_versions(client, download, write_output);
+}
+
 Expected<> run_get(admin::Client& client, const Arguments& arguments) {
-  const auto filter = make_filter(arguments);
+  if (arguments.output_directory) return run_bulk_get(client, arguments);
+  if (arguments.trucks.size() != 1 || arguments.operands.size() != 1 || arguments.since ||
+      arguments.until || !arguments.name_prefix.empty()) {
+    return make_error(ErrorCause::kInvalidArgument,
+                      "get needs one --truck and one FILE_NAME; several trucks, --prefix, --since "
+                      "and --until need --output-dir");
+  }
+  const auto filter = make_filter(arguments, arguments.trucks.front(), arguments.operands.front());
   HAUL_TRY(filter);
   const auto write_block = [](Bytes block) { return write_output(to_string_view(block)); };
   Expected<> result =
@@ -52,7 +87,7 @@ Expected<> run_remove(admin::Client& client, const Arguments& arguments) {
   if (!arguments.sha256 && !arguments.upload_id) {
     return make_error(ErrorCause::kInvalidArgument, "remove needs --sha256 or --upload-id");
   }
-  const auto filter = make_filter(arguments);
+  const auto filter = make_filter(arguments, *arguments.truck, arguments.name);
   HAUL_TRY(filter);
   const auto result = client.remove_versions({*filter, arguments.keep_exported});
   HAUL_TRY(result);
@@ -68,8 +103,9 @@ Expected<> run_list(admin::Client& client, const Arguments& arguments) {
   HAUL_TRY(parse_option("--since", arguments.since, admin::parse_time, request.since));
   HAUL_TRY(parse_option("--until", arguments.until, admin::parse_time, request.until));
   if (arguments.is_on_truck ? !arguments.truck : arguments.should_refresh) {
-    return make_error(ErrorCause::kInvalidArgument,
-                      "--refresh needs --on-truck, which needs --truck");
+    return make_error(
+        ErrorCause::kInvalidArgument, "{}",
+        arguments.is_on_truck ? "--on-truck needs --truck" : "--refresh needs --on-truck");
   }
   if (arguments.is_on_truck) {
     return admin::write_spool_list(client, request, arguments.should_refresh, arguments.is_json,
@@ -94,11 +130,6 @@ void add_commands(Command& root) {
     return command;
   };
   const auto add_upload_options = [&](Command& command) {
-    command.add_option("--truck", &arguments->truck, "The truck that uploaded the file")
-        .set_value_name("NAME")
-        .require();
-    command.add_option("FILE_NAME", &arguments->name, "The name under which it was saved")
-        .require();
     command.add_option("--sha256", &arguments->sha256, "Only versions with this SHA-256")
         .set_value_name("HASH");
     command
@@ -106,9 +137,30 @@ void add_commands(Command& root) {
                     "Only the version with this id from `haul list`")
         .set_value_name("ID");
   };
+  const auto add_range_options = [&](Command& command) {
+    command.add_option("--prefix", &arguments->name_prefix, "Only names that start with this text");
+    command
+        .add_option("--since", &arguments->since,
+                    "Only recordings that end at or after this time, such as 2027-01-08T14:02:00Z")
+        .set_value_name("TIME");
+    command.add_option("--until", &arguments->until, "Only recordings that start before this time")
+        .set_value_name("TIME");
+  };
 
-  Command get = add_action("get", "Write a saved file to stdout, by default its latest version",
-                           " --truck truck-17 clip.mp4 > clip.mp4", run_get);
+  Command get =
+      add_action("get", "Write a saved file to stdout, or a selection of files to a directory",
+                 " --truck truck-17 clip.mp4 > clip.mp4", run_get);
+  get.add_option("--truck", &arguments->trucks,
+                 "The truck that uploaded the file; repeatable with --output-dir")
+      .set_value_name("NAME")
+      .disable_splitting()
+      .require();
+  get.add_option("FILE_NAME", &arguments->operands,
+                 "The name under which it was saved; by default its latest version");
+  get.add_option("--output-dir", &arguments->output_directory,
+                 "Write every matching version and SHA256SUMS there; a repetition resumes")
+      .set_value_name("DIR");
+  add_range_options(get);
   add_upload_options(get);
   get.add_option("--partial", &arguments->allow_partial,
                  "Accept the committed prefix of an incomplete upload");
@@ -118,6 +170,10 @@ void add_commands(Command& root) {
   Command remove =
       add_action("remove", "Remove versions of a saved file, and their exported objects",
                  " --truck truck-17 --sha256 HASH clip.mp4", run_remove);
+  remove.add_option("--truck", &arguments->truck, "The truck that uploaded the file")
+      .set_value_name("NAME")
+      .require();
+  remove.add_option("FILE_NAME", &arguments->name, "The name under which it was saved").require();
   add_upload_options(remove);
   remove.add_option("--keep-exported", &arguments->keep_exported,
                     "Leave the exported objects in the archive");
@@ -125,12 +181,7 @@ void add_commands(Command& root) {
   Command list =
       add_action("list", "List complete and partial uploads", " --truck truck-17", run_list);
   list.add_option("--truck", &arguments->truck, "Only this truck's uploads").set_value_name("NAME");
-  list.add_option("--prefix", &arguments->name_prefix, "Only names that start with this text");
-  list.add_option("--since", &arguments->since,
-                  "Only recordings that end at or after this time, such as 2027-01-08T14:02:00Z")
-      .set_value_name("TIME");
-  list.add_option("--until", &arguments->until, "Only recordings that start before this time")
-      .set_value_name("TIME");
+  add_range_options(list);
   list.add_option("--on-truck", &arguments->is_on_truck,
                   "List the truck's spool instead, as last reported");
   list.add_option("--refresh", &arguments->should_refresh,

@@ -17,7 +17,7 @@ void add_admin_options(Command& command, bool is_required,
             .set_value_name("HOST:PORT"),
         command
             .add_option("--credentials", directory.get(),
-                        "Credentials with the role operator, or viewer for reading")
+                        "Credentials with the role operator, dispatcher or viewer")
             .set_value_name("DIR")}) {
     if (is_required) option.require();
   }

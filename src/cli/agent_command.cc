@@ -27,25 +27,27 @@ struct ControlArguments {
 };
 
 ordered_json convert_to_json(const agent::AgentStatus& status) {
-  ordered_json object{{"truck", status.truck},
-                      {"paused", status.is_paused},
-                      {"backlog_file_count", status.backlog_file_count},
-                      {"backlog_bytes", status.backlog_bytes},
-                      {"settling_file_count", status.settling_file_count},
-                      {"failed_file_count", status.failed_file_count},
-                      {"retained_file_count", status.retained_file_count},
-                      {"on_request_file_count", status.on_request_file_count},
-                      {"waiting_backup_count", status.waiting_backup_count},
-                      {"saved_file_count", status.saved_file_count},
-                      {"saved_bytes", status.saved_bytes},
-                      {"dropped_file_count", status.dropped_file_count},
-                      {"dropped_bytes", status.dropped_bytes},
-                      {"last_error", status.last_error},
-                      {"last_error_age_seconds", status.last_error_age_seconds},
-                      {"control_server", status.control_server},
-                      {"documents", ordered_json::array()},
-                      {"classes", ordered_json::array()},
-                      {"links", ordered_json::array()}};
+  ordered_json object{
+      {"truck", status.truck},
+      {"paused", status.is_paused},
+      {"blocked_by", status.blocked_by.empty() ? nullptr : ordered_json(status.blocked_by)},
+      {"backlog_file_count", status.backlog_file_count},
+      {"backlog_bytes", status.backlog_bytes},
+      {"settling_file_count", status.settling_file_count},
+      {"failed_file_count", status.failed_file_count},
+      {"retained_file_count", status.retained_file_count},
+      {"on_request_file_count", status.on_request_file_count},
+      {"waiting_backup_count", status.waiting_backup_count},
+      {"saved_file_count", status.saved_file_count},
+      {"saved_bytes", status.saved_bytes},
+      {"dropped_file_count", status.dropped_file_count},
+      {"dropped_bytes", status.dropped_bytes},
+      {"last_error", status.last_error},
+      {"last_error_age_seconds", status.last_error_age_seconds},
+      {"control_server", status.control_server},
+      {"documents", ordered_json::array()},
+      {"classes", ordered_json::array()},
+      {"links", ordered_json::array()}};
   for (const upload::DocumentReport& entry : status.documents) {
     object["documents"].push_back({{"kind", control::get_document_name(entry.document.kind)},
                                    {"version", entry.document.version},
@@ -69,6 +71,7 @@ ordered_json convert_to_json(const agent::AgentStatus& status) {
          {"state", link.state},
          {"metered", link.is_metered},
          {"month_bytes", link.month_bytes},
+         {"previous_month_bytes", link.previous_month_bytes},
          {"monthly_quota", link.monthly_quota ? ordered_json(*link.monthly_quota) : nullptr},
          {"kind", link.kind},
          {"cause", link.cause},
@@ -94,6 +97,7 @@ void print_status(const agent::AgentStatus& status) {
                          format_file_count(status.backlog_file_count),
                          format_byte_count(status.backlog_bytes), status.settling_file_count,
                          status.failed_file_count));
+  if (!status.blocked_by.empty()) print_line("blocked by: " + status.blocked_by);
   print_line(fmt::format("saved: {}, {} ({} could not be removed)",
                          format_file_count(status.saved_file_count),
                          format_byte_count(status.saved_bytes), status.retained_file_count));

@@ -135,6 +135,11 @@ Option& Option::set_range(double minimum, double maximum) {
   return *this;
 }
 
+Option& Option::disable_splitting() {
+  option_->delimiter('\0');
+  return *this;
+}
+
 Option& Option::set_value_name(const std::string& value_name) {
   option_->type_name(value_name);
   return *this;

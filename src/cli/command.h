@@ -39,6 +39,8 @@ class Option {
   Option& separate_by_spaces();
   Option& set_choices(const std::vector<std::string>& choices);
   Option& set_range(double minimum, double maximum);
+  // For a list whose values may contain commas.
+  Option& disable_splitting();
   Option& set_value_name(const std::string& value_name);
 
  private:

@@ -180,7 +180,7 @@ void add_commands(Command& root) {
         add_action("renew", "Write a new certificate for a holder's existing key", holder,
                    run_issue<tls::renew_credentials>)}) {
     command.add_option("--role", &arguments->role, "What the holder may do")
-        .set_choices({"truck", "server", "operator", "viewer"})
+        .set_choices({"truck", "server", "operator", "dispatcher", "viewer"})
         .require();
     command.add_option("--name", &arguments->name, "The holder's name, up to 64 bytes").require();
     command

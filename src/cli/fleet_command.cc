@@ -1,13 +1,17 @@
-// haul request, and haul fleet requests|cancel|configure|configuration|renew|status
+// haul request, and haul fleet requests|cancel|label|groups|configure|configuration|renew|status
+#include <absl/strings/str_join.h>
+
 #include <memory>
 #include <nlohmann/json.hpp>
 
 #include "admin/client/fleet_status.h"
+#include "admin/client/groups.h"
 #include "admin/client/retrieval.h"
 #include "base/file.h"
 #include "base/text.h"
 #include "cli/admin_options.h"
 #include "server/api/fleet_requests.h"
+#include "server/api/group_protocol.h"
 #include "transport/tls/authority/authority_directory.h"
 #include "truck/agent/io/settings.h"
 
@@ -19,10 +23,14 @@ using admin::Json;
 
 // With one more certificate, a request stays below the server's limit of 64 KiB.
 constexpr std::size_t kCertificateBatchSize = 60 * kKibibyte;
+constexpr std::size_t kMaxCheckedTruckCount = 100;
 
 struct Arguments {
   std::optional<std::string> truck;
-  std::optional<std::string> pattern;
+  std::vector<std::string> trucks;
+  std::vector<std::string> selectors;
+  std::vector<std::string> operands;
+  std::optional<std::uint64_t> percent;
   std::optional<std::string> since;
   std::optional<std::string> until;
   std::optional<std::string> request_id;
@@ -31,16 +39,16 @@ struct Arguments {
   std::uint64_t expiry_day_count = 90;
   std::uint64_t day_count = tls::kDefaultCertificateDayCount;
   bool should_wait = false;
+  bool is_rollout = false;
   bool is_json = false;
+
+  [[nodiscard]] std::string join_selectors() const { return absl::StrJoin(selectors, ","); }
 
   // Of the options that were given.
   [[nodiscard]] admin::QueryParameters make_parameters() const {
     admin::QueryParameters parameters;
-    for (const auto& [name, value] : {std::pair("truck", truck),
-                                      {"pattern", pattern},
-                                      {"since", since},
-                                      {"until", until},
-                                      {"id", request_id}}) {
+    for (const auto& [name, value] :
+         {std::pair("truck", truck), {"since", since}, {"until", until}, {"id", request_id}}) {
       if (value) parameters.emplace(name, *value);
     }
     return parameters;
@@ -59,10 +67,45 @@ Expected<> warn_about_unknown_truck(Client& client, const std::string& truck) {
   return admin::visit_trucks(client, {.truck = truck}, check_page);
 }
 
+// A longer list comes from a program.
+Expected<> warn_about_unknown_trucks(Client& client, const std::vector<std::string>& trucks) {
+  if (trucks.size() > kMaxCheckedTruckCount) return {};
+  for (const std::string& truck : trucks) HAUL_TRY(warn_about_unknown_truck(client, truck));
+  return {};
+}
+
 Expected<> run_request(Client& client, const Arguments& arguments) {
-  HAUL_TRY(warn_about_unknown_truck(client, *arguments.truck));
-  return admin::create_request(client, arguments.make_parameters(), arguments.should_wait,
-                               {arguments.is_json, write_output});
+  Expected<std::vector<std::string>> trucks = arguments.trucks;
+  if (trucks->empty() == arguments.selectors.empty())
+    return make_error(ErrorCause::kInvalidArgument, "request needs either --truck or --selector");
+  // The operands before the pattern continue the list of --truck.
+  for (const std::string& truck :
+       std::span(arguments.operands).first(arguments.operands.size() - 1)) {
+    if (trucks->empty() || truck.find('/') != std::string::npos)
+      return make_error(ErrorCause::kInvalidArgument,
+                        "expected one pattern, but {:?} precedes it; quote the pattern", truck);
+    trucks->push_back(truck);
+  }
+  HAUL_TRY(warn_about_unknown_trucks(client, *trucks));
+  if (trucks->empty()) trucks = admin::list_selected_trucks(client, arguments.join_selectors());
+  HAUL_TRY(trucks);
+  if (trucks->empty())
+    return make_error(ErrorCause::kNotFound, "no truck has the labels {:?}",
+                      arguments.join_selectors());
+  admin::QueryParameters parameters = arguments.make_parameters();
+  parameters.emplace("pattern", arguments.operands.back());
+  return admin::create_requests(
+      client, *trucks, parameters, arguments.should_wait,
+      {arguments.is_json, write_output, trucks->size() > 1 || !arguments.selectors.empty()});
+}
+
+Expected<> run_label(Client& client, const Arguments& arguments) {
+  HAUL_TRY(warn_about_unknown_trucks(client, arguments.trucks));
+  return admin::change_labels(client, arguments.trucks, arguments.operands, write_output);
+}
+
+Expected<> run_groups(Client& client, const Arguments& arguments) {
+  return admin::write_groups(client, arguments.is_json, write_output);
 }
 
 Expected<> run_requests(Client& client, const Arguments& arguments) {
@@ -75,11 +118,35 @@ Expected<> run_cancel(Client& client, const Arguments& arguments) {
                                {arguments.is_json, write_output});
 }
 
+Expected<bool> selects_group(const Arguments& arguments) {
+  const bool has_group = !arguments.selectors.empty() || arguments.percent || arguments.is_rollout;
+  if (!has_group || !arguments.truck) return has_group;
+  return make_error(ErrorCause::kInvalidArgument, "--truck excludes a selector and a rollout");
+}
+
+Expected<> configure_group(Client& client, const Arguments& arguments, const std::string& text) {
+  admin::QueryParameters parameters;
+  if (arguments.percent) parameters.emplace("percent", std::to_string(*arguments.percent));
+  if (!arguments.selectors.empty()) parameters.emplace("selector", arguments.join_selectors());
+  HAUL_TRY(client.send_request("PUT", admin::kGroupsPath, parameters, text));
+  if (!arguments.selectors.empty() && !text.empty()) {
+    const auto trucks = admin::list_selected_trucks(client, arguments.join_selectors());
+    if (trucks && trucks->empty())
+      fmt::print(stderr, "warning: no truck has the labels {:?}\n", arguments.join_selectors());
+  }
+  return write_output(
+      "stored; `haul fleet groups` shows the layers, and `haul fleet status` which trucks have "
+      "applied them\n");
+}
+
 Expected<> run_configure(Client& client, const Arguments& arguments) {
   const auto text = read_file(arguments.configuration_path, upload::kMaxConfigurationSize);
   if (!text) return make_error(ErrorCause::kInvalidArgument, "{}", text.error().message);
   // The server checks it too, but cannot name the file.
   HAUL_TRY(agent::check_fleet_config(*text, arguments.configuration_path));
+  const Expected<bool> is_group = selects_group(arguments);
+  HAUL_TRY(is_group);
+  if (*is_group) return configure_group(client, arguments, *text);
   if (arguments.truck) HAUL_TRY(warn_about_unknown_truck(client, *arguments.truck));
   const auto response =
       client.send_request("PUT", admin::kConfigurationPath, arguments.make_parameters(), *text);
@@ -91,6 +158,12 @@ Expected<> run_configure(Client& client, const Arguments& arguments) {
 }
 
 Expected<> run_configuration(Client& client, const Arguments& arguments) {
+  const Expected<bool> is_group = selects_group(arguments);
+  HAUL_TRY(is_group);
+  if (*is_group)
+    return admin::fetch_group_configuration(client, arguments.join_selectors(),
+                                            arguments.is_rollout)
+        .and_then(write_output);
   const auto response =
       client.send_request("GET", admin::kConfigurationPath, arguments.make_parameters());
   return Client::read_json(response, [](const Json& configuration) {
@@ -150,7 +223,12 @@ Expected<> run_renew(Client& client, const Arguments& arguments) {
 }
 
 Expected<> run_fleet_status(Client& client, const Arguments& arguments) {
-  return admin::write_fleet_status(client, arguments.truck, arguments.is_json, write_output);
+  const Expected<upload::Labels> selector = arguments.selectors.empty()
+                                                ? upload::Labels()
+                                                : admin::parse_selector(arguments.join_selectors());
+  HAUL_TRY(selector);
+  return admin::write_fleet_status(client, {.truck = arguments.truck, .selector = *selector},
+                                   arguments.is_json, write_output);
 }
 
 void add_commands(Command& root) {
@@ -167,12 +245,14 @@ void add_commands(Command& root) {
   };
 
   Command request = set_action(
-      root.add_subcommand("request", "Ask a truck to upload the matching files first, on any link",
+      root.add_subcommand("request", "Ask trucks to upload the matching files first, on any link",
                           make_example("request", " --truck truck-17 --wait 'camera/*.mp4'")),
       run_request);
-  add_truck_option(request, "The truck that has the files").require();
+  request.add_option("--truck", &arguments->trucks, "A truck that has the files; repeatable")
+      .set_value_name("NAME")
+      .disable_splitting();
   request
-      .add_option("PATTERN", &arguments->pattern,
+      .add_option("PATTERN", &arguments->operands,
                   "As in a [[rule]]: relative to the spool directory")
       .require();
   request
@@ -197,6 +277,17 @@ void add_commands(Command& root) {
   Command requests =
       add_action("requests", "List the requests for files, and their states", "", run_requests);
 
+  Command label = add_action("label", "Set labels of trucks, which --selector then matches",
+                             " --truck truck-17 depot=leeds", run_label);
+  label.add_option("--truck", &arguments->trucks, "A truck to label; repeatable")
+      .set_value_name("NAME")
+      .disable_splitting()
+      .require();
+  label.add_option("LABEL", &arguments->operands, "KEY=VALUE, or KEY= to delete the label")
+      .require();
+  Command groups =
+      add_action("groups", "List the configurations of groups, and their rollouts", "", run_groups);
+
   Command cancel =
       add_action("cancel", "Cancel a request for files", " --truck truck-17 ID", run_cancel);
   add_truck_option(cancel, "The truck of the request").require();
@@ -212,6 +303,13 @@ void add_commands(Command& root) {
       .require();
   Command configuration = add_action(
       "configuration", "Print what `haul fleet configure` last stored", "", run_configuration);
+
+  configure
+      .add_option("--percent", &arguments->percent,
+                  "Roll it out to this stable share of the group or fleet; 0 ends the rollout")
+      .set_range(0, 100);
+  configuration.add_option("--rollout", &arguments->is_rollout,
+                           "The one that was stored with --percent");
 
   Command renew =
       add_action("renew", "Renew the trucks' certificates that expire soon, over the air",
@@ -229,7 +327,13 @@ void add_commands(Command& root) {
   for (Command command : {status, requests, renew}) add_truck_option(command, "Only this truck");
   for (Command command : {configure, configuration})
     add_truck_option(command, "The configuration of this truck, which overrides the fleet's");
-  for (Command command : {request, status, requests, cancel}) {
+  for (Command command : {request, status, configure, configuration}) {
+    command
+        .add_option("--selector", &arguments->selectors, "The trucks that have all of these labels")
+        .set_value_name("KEY=VALUE[,...]")
+        .disable_splitting();
+  }
+  for (Command command : {request, status, requests, groups, cancel}) {
     command.add_option("--json", &arguments->is_json, "Print one JSON object per line");
   }
 }

@@ -43,6 +43,8 @@ Expected<> read_entry(const Json& upload, catalog::CatalogEntry& entry) {
     HAUL_TRY(sha256);
     entry.sha256 = *sha256;
   }
+  entry.is_replicated = upload.value("replicated", true);
+  if (!entry.is_replicated) return {};
   entry.size = upload.at("size");
   entry.committed_offset = upload.at("committed_offset");
   entry.generation = upload.at("generation");
@@ -74,6 +76,13 @@ class Client::Connection {
     set_option(CURLOPT_CAPATH, nullptr);
     set_option(CURLOPT_SSL_CTX_FUNCTION, configure_tls);
     set_option(CURLOPT_SSL_CTX_DATA, this);
+  }
+
+  void set_user(const std::string& user) {
+    headers_.reset(user.empty() ? nullptr
+                                : curl_slist_append(
+                                      nullptr, fmt::format("{}: {}", kUserHeader, user).c_str()));
+    set_option(CURLOPT_HTTPHEADER, headers_.get());
   }
 
   // With `range`, such as "0-99", also returns the start of a response that ends early.
@@ -144,12 +153,16 @@ class Client::Connection {
   tls::CredentialsPtr credentials_;
   std::array<char, CURL_ERROR_SIZE> error_text_{};
   std::string response_;
+  std::unique_ptr<curl_slist, decltype(&curl_slist_free_all)> headers_{nullptr,
+                                                                       curl_slist_free_all};
   std::unique_ptr<CURL, decltype(&curl_easy_cleanup)> handle_{curl_easy_init(), curl_easy_cleanup};
 };
 
 Expected<tls::CredentialsPtr> load_credentials(const std::filesystem::path& directory) {
-  auto viewer = tls::Credentials::load(directory, tls::Role::kViewer);
-  return viewer ? viewer : tls::Credentials::load(directory, tls::Role::kOperator);
+  for (const tls::Role role : {tls::Role::kViewer, tls::Role::kDispatcher}) {
+    if (auto credentials = tls::Credentials::load(directory, role)) return credentials;
+  }
+  return tls::Credentials::load(directory, tls::Role::kOperator);
 }
 
 catalog::VersionQuery make_exact_query(const upload::VersionKey& key) {
@@ -176,7 +189,10 @@ void Client::reload_credentials() {
   reloaded_files_ = std::move(*files);
   credentials_ = *credentials;
   connection_ = std::make_unique<Connection>(endpoint_, credentials_);
+  connection_->set_user(user_);
 }
+
+void Client::set_user(const std::string& user) { connection_->set_user(user_ = user); }
 
 Expected<std::string> Client::send_request(const char* method, std::string_view path,
                                            const QueryParameters& parameters,
@@ -194,7 +210,7 @@ Expected<> Client::read_json(const Expected<std::string>& response, const Respon
   }
 }
 
-Expected<catalog::ListPage> Client::list_versions(const catalog::ListQuery& query) {
+Expected<catalog::ListPage> Client::list_uploads(const ListRequest& request) {
   catalog::ListPage page;
   const auto read_page = [&](const Json& response) -> Expected<> {
     for (const Json& upload : response.at("uploads")) {
@@ -206,8 +222,7 @@ Expected<catalog::ListPage> Client::list_versions(const catalog::ListQuery& quer
     if (cursor.is_null()) return {};
     return parse_cursor(cursor.get<std::string>()).map([&](auto key) { page.next = key; });
   };
-  HAUL_TRY(
-      read_json(send_request("GET", kUploadsPath, to_parameters(ListRequest{query})), read_page));
+  HAUL_TRY(read_json(send_request("GET", kUploadsPath, to_parameters(request)), read_page));
   return page;
 }
 

@@ -24,12 +24,17 @@ class Client {
          std::filesystem::path credentials_directory = {});
   // The copy has a connection of its own.
   Client(const Client& other)
-      : Client(other.endpoint_, other.credentials_, other.credentials_directory_) {}
+      : Client(other.endpoint_, other.credentials_, other.credentials_directory_) {
+    set_user(other.user_);
+  }
   ~Client();
 
   // Replaces the connection if the files in `credentials_directory` have changed. Does nothing
   // while they are invalid, as during an installation, or have another name or role.
   void reload_credentials();
+
+  // Later requests name this person in the access log, unless it is empty. It is printable.
+  void set_user(const std::string& user);
 
   Expected<std::string> send_request(const char* method, std::string_view path,
                                      const QueryParameters& parameters,
@@ -40,7 +45,10 @@ class Client {
   [[nodiscard]] const std::string& get_endpoint() const { return endpoint_; }
   [[nodiscard]] const tls::Identity& get_identity() const { return credentials_->get_identity(); }
 
-  Expected<catalog::ListPage> list_versions(const catalog::ListQuery& query);
+  Expected<catalog::ListPage> list_uploads(const ListRequest& request);
+  Expected<catalog::ListPage> list_versions(const catalog::ListQuery& query) {
+    return list_uploads({query});
+  }
   Expected<catalog::CatalogEntry> find_version(const catalog::VersionQuery& query);
   // Returns the start of `range`: at least one byte. Precondition: `range` is committed.
   Expected<std::string> read_range(const upload::VersionKey& key, server::ByteRange range,
@@ -56,10 +64,11 @@ class Client {
   tls::CredentialsPtr credentials_;
   std::filesystem::path credentials_directory_;
   tls::CredentialFiles reloaded_files_;  // Empty before the first reload.
+  std::string user_;
   std::unique_ptr<Connection> connection_;
 };
 
-// Fails with kInvalidArgument unless they have the role operator or viewer.
+// Fails with kInvalidArgument unless they have the role operator, dispatcher or viewer.
 Expected<tls::CredentialsPtr> load_credentials(const std::filesystem::path& directory);
 
 // Selects the version with `key`, complete or not.

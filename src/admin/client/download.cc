@@ -100,21 +100,27 @@ Expected<CatalogEntry> poll_version(Client& client, const upload::VersionKey& ke
 
 }  // namespace
 
+Expected<> download_remainder(Client& client, const CatalogEntry& entry, Sha256State& hash,
+                              const BlockConsumer& consume) {
+  Expected<> result = fetch_bytes(client, entry, hash.byte_count, entry.is_complete(),
+                                  [&](Bytes bytes) -> Expected<> {
+                                    hash.update(bytes);
+                                    HAUL_TRY(check_digest(entry, hash));
+                                    return consume(bytes);
+                                  });
+  Expected<> comparison = check_digest(entry, hash);
+  if (comparison) return result;
+  // The server verifies this read itself, and so records the loss of an exported object.
+  std::ignore = client.read_range(entry.key, {0, 1});
+  return comparison;
+}
+
 Expected<> download_version(Client& client, const catalog::VersionQuery& query,
                             const BlockConsumer& consume) {
   const auto entry = client.find_version(query);
   HAUL_TRY(entry);
   Sha256State hash;
-  Expected<> result =
-      fetch_bytes(client, *entry, 0, entry->is_complete(), [&](Bytes bytes) -> Expected<> {
-        hash.update(bytes);
-        HAUL_TRY(check_digest(*entry, hash));
-        return consume(bytes);
-      });
-  if (!check_digest(*entry, hash)) {
-    // The server verifies this read itself, and so records the loss of an exported object.
-    std::ignore = client.read_range(entry->key, {0, 1});
-  }
+  Expected<> result = download_remainder(client, *entry, hash, consume);
   if (result || (result.error().cause != ErrorCause::kNotFound && !result.error().is_temporary())) {
     return result;
   }

@@ -13,6 +13,11 @@ using BlockConsumer = std::function<Expected<>(Bytes)>;
 Expected<> download_version(Client& client, const catalog::VersionQuery& query,
                             const BlockConsumer& consume);
 
+// Passes the committed bytes of `entry` that follow those of `hash`, to which it adds them. Fails
+// with kDamaged if the version is complete and they miss its SHA-256.
+Expected<> download_remainder(Client& client, const catalog::CatalogEntry& entry, Sha256State& hash,
+                              const BlockConsumer& consume);
+
 // Passes on the newest matching version, complete or not, as its bytes are committed, until it is
 // complete. Retries temporary failures for 60 s. Fails with kNotFound if the version is removed,
 // and with kFailed if a newer matching version completes first.

@@ -4,6 +4,7 @@
 
 #include <nlohmann/json.hpp>
 
+#include "admin/client/groups.h"
 #include "admin/client/json_fields.h"
 #include "base/text.h"
 
@@ -21,13 +22,23 @@ std::string format_configuration(const Json& documents, const char* kind) {
 std::string format_link_usage(const Json& link) {
   std::string text =
       fmt::format("{} {}", format_field(link, "name"), format_size_field(link, "month_bytes"));
-  if (link.at("monthly_quota_bytes").is_null()) return text;
-  return fmt::format("{} of {}", text, format_size_field(link, "monthly_quota_bytes"));
+  if (!link.at("monthly_quota_bytes").is_null())
+    text += " of " + format_size_field(link, "monthly_quota_bytes");
+  if (link.at("previous_month_bytes") > 0)
+    text += fmt::format(" (last month {})", format_size_field(link, "previous_month_bytes"));
+  return text;
 }
 
 // Indented lines below the truck's row.
 std::string format_problems(const Json& truck) {
   std::string text;
+  if (!truck.at("blocked_by").is_null())
+    text += fmt::format("  blocked by: {}\n", format_field(truck, "blocked_by"));
+  if (!truck.at("labels").empty())
+    text += fmt::format("  labels: {}\n", format_labels_field(truck));
+  if (truck.at("documents").contains("group_configuration"))
+    text += fmt::format("  group configuration: {}\n",
+                        format_configuration(truck.at("documents"), "group_configuration"));
   if (!truck.value("ordered", true) && !truck.at("agent_version").is_null())
     text += "  unordered report: the agent has no session number\n";
   for (const Json& link : truck.at("links")) {
@@ -68,20 +79,21 @@ std::string format_fleet_row(const Json& truck) {
 
 }  // namespace
 
-Expected<> write_fleet_status(Client& client, const std::optional<std::string>& truck, bool is_json,
+Expected<> write_fleet_status(Client& client, const TrucksRequest& request, bool is_json,
                               const OutputWriter& write) {
+  const std::optional<std::string>& truck = request.truck;
   std::string text =
       is_json ? ""
               : fmt::format(kFleetRow, "TRUCK", "LAST CONTACT", "AGENT", "FLEET CONFIGURATION",
                             "TRUCK CONFIGURATION", "CERTIFICATE", "THIS MONTH");
   bool is_complete = true;
-  HAUL_TRY(visit_trucks(client, {.truck = truck}, [&](const Json& page) -> Expected<> {
+  HAUL_TRY(visit_trucks(client, request, [&](const Json& page) -> Expected<> {
     is_complete &= is_page_complete(page);
     const Json& unreachable_servers = page.at("unreachable_servers");
     if (!unreachable_servers.empty()) {
       fmt::print(stderr, "the servers {} do not answer\n", dump_json(unreachable_servers));
     }
-    if (truck && page.at("trucks").empty()) {
+    if (truck && request.selector.empty() && page.at("trucks").empty()) {
       return make_error(unreachable_servers.empty() && is_complete ? ErrorCause::kNotFound
                                                                    : ErrorCause::kUnavailable,
                         "no server that answers has heard from truck '{}'", *truck);
@@ -90,7 +102,10 @@ Expected<> write_fleet_status(Client& client, const std::optional<std::string>& 
       text += is_json ? dump_json(entry) + '\n' : format_fleet_row(entry);
     return write(std::exchange(text, {}));
   }));
-  if (is_complete) return {};
+  if (is_complete) {
+    warn_about_stopped_rollouts(client);
+    return {};
+  }
   return make_error(ErrorCause::kUnavailable,
                     "too few servers answer, so trucks may be missing or outdated");
 }

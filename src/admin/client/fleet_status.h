@@ -8,9 +8,9 @@
 
 namespace haul::admin {
 
-// One row for each truck, or for `truck` alone: its versions, certificate, billed bytes and
+// One row for each truck, or for the selected ones: its versions, certificate, billed bytes and
 // problems.
-Expected<> write_fleet_status(Client& client, const std::optional<std::string>& truck, bool is_json,
+Expected<> write_fleet_status(Client& client, const TrucksRequest& request, bool is_json,
                               const OutputWriter& write);
 
 // The last certificate that each truck, or only `truck`, has presented.

@@ -31,4 +31,10 @@ std::string format_name_field(const Json& object) {
                                 : object.at("name").get<std::string>());
 }
 
+std::string format_labels_field(const Json& object) {
+  upload::Labels labels;
+  for (const auto& item : object.at("labels").items()) labels.push_back({item.key(), item.value()});
+  return labels.empty() ? "-" : escape_unprintable(upload::format_labels(labels));
+}
+
 }  // namespace haul::admin

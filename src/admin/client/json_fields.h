@@ -11,5 +11,7 @@ std::string format_size_field(const Json& object, const char* name);
 // From "name", or "name_hex" if it is present.
 std::string format_name_field(const Json& object);
 tls::UnixTime get_time_field(const Json& object, const char* name);
+// The member "labels", as "KEY=VALUE,KEY=VALUE".
+std::string format_labels_field(const Json& object);
 
 }  // namespace haul::admin

@@ -1,8 +1,10 @@
 #include "admin/client/retrieval.h"
 
 #include <nlohmann/json.hpp>
+#include <set>
 #include <thread>
 
+#include "admin/client/client_pool.h"
 #include "admin/client/json_fields.h"
 #include "base/text.h"
 #include "base/time.h"
@@ -11,9 +13,15 @@
 namespace haul::admin {
 namespace {
 
+using Clock = std::chrono::steady_clock;
+
 constexpr std::string_view kSpoolRow = "{:10}  {:>12}  {:20}  {}\n";
 constexpr std::string_view kRequestRow = "{:16}  {:16}  {:9}  {:>11}  {:>9}  {:20}  {}\n";
 constexpr Duration kPollInterval = 250ms;
+constexpr Duration kPollIntervalPerRequest = 2ms;
+constexpr std::size_t kPollsPerReport = 8;
+constexpr std::size_t kMaxRequestedTruckCount = 20'000;
+constexpr std::size_t kConnectionCount = 32;
 constexpr Duration kListingPollInterval = 1s;
 // For a new listing, and for a server that fails while a request is awaited.
 constexpr Duration kWaitTimeout = 60s;
@@ -54,6 +62,7 @@ Expected<> write_request(const Json& request, const RequestOutput& output) {
   if (output.is_json) return output.write(dump_json(request) + '\n');
   std::string text =
       fmt::format("request {}: {}", format_field(request, "id"), format_field(request, "state"));
+  if (output.names_truck) text = fmt::format("{}: {}", format_field(request, "truck"), text);
   if (request.at("matched_file_count") > 0) {
     text += fmt::format(
         ", {} of {} files saved ({} in all)", format_field(request, "saved_file_count"),
@@ -92,24 +101,82 @@ Expected<> check_request_result(const Json& request) {
                     matched_count - saved_count);
 }
 
-// Throws as a Client::ResponseReader may.
-Expected<> wait_for_request(Client& client, Json request, const RequestOutput& output) {
-  const QueryParameters key{{"truck", request.at("truck")}, {"id", request.at("id")}};
-  auto answer_time = std::chrono::steady_clock::now();
-  while (request.at("state") == "pending" || request.at("state") == "uploading") {
-    std::this_thread::sleep_for(kPollInterval);
-    Expected<> result =
-        Client::read_json(client.send_request("GET", kRequestPath, key), [&](const Json& current) {
-          answer_time = std::chrono::steady_clock::now();
-          return std::exchange(request, current) == current ? Expected<>()
-                                                            : write_request(current, output);
-        });
-    if (!result && (!result.error().is_temporary() ||
-                    std::chrono::steady_clock::now() > answer_time + kWaitTimeout)) {
-      return result;
-    }
+// The request to one of the trucks.
+struct TruckRequest {
+  std::string truck;
+  Json state;  // Null until it is created.
+  std::string blocked_by;
+  Expected<> result;
+  Clock::time_point answer_time = Clock::now();
+  // As last written.
+  Json written_state;
+  std::string written_blocked_by;
+
+  [[nodiscard]] bool is_open() const {
+    return result && (state.at("state") == "pending" || state.at("state") == "uploading");
   }
-  return check_request_result(request);
+};
+
+Expected<> read_request(const Expected<std::string>& response, TruckRequest& request) {
+  return Client::read_json(response, [&](const Json& state) {
+    request.state = state;
+    request.answer_time = Clock::now();
+    if (!request.is_open()) request.result = check_request_result(state);
+    return Expected<>();
+  });
+}
+
+void poll_request(Client& client, TruckRequest& request, bool reads_report) {
+  const Expected<> result =
+      read_request(client.send_request("GET", kRequestPath,
+                                       {{"truck", request.truck}, {"id", request.state.at("id")}}),
+                   request);
+  if (!result &&
+      (!result.error().is_temporary() || Clock::now() > request.answer_time + kWaitTimeout))
+    request.result = result;
+  if (!reads_report || !request.is_open()) return;
+  // The wait is right without the cause too.
+  std::ignore = visit_trucks(client, {.truck = request.truck}, [&](const Json& page) {
+    for (const Json& truck : page.at("trucks"))
+      request.blocked_by =
+          truck.at("blocked_by").is_null() ? "" : format_field(truck, "blocked_by");
+    return Expected<>();
+  });
+}
+
+Expected<> write_changes(TruckRequest& request, const RequestOutput& output) {
+  if (std::exchange(request.written_blocked_by, request.blocked_by) != request.blocked_by &&
+      !request.blocked_by.empty()) {
+    fmt::print(stderr, "truck '{}' is blocked by: {}\n", escape_unprintable(request.truck),
+               request.blocked_by);
+  }
+  if (std::exchange(request.written_state, request.state) == request.state) return {};
+  return write_request(request.state, output);
+}
+
+// A truck without a match fails only if no other has one.
+Expected<> combine_results(const std::vector<TruckRequest>& requests) {
+  if (requests.size() == 1) return requests.front().result;
+  std::size_t failure_count = 0;
+  bool is_temporary = true;
+  for (const TruckRequest& request : requests) {
+    if (request.result || request.result.error().cause == ErrorCause::kNotFound) continue;
+    ++failure_count;
+    is_temporary &= request.result.error().is_temporary();
+    fmt::print(stderr, "truck '{}': {}\n", escape_unprintable(request.truck),
+               escape_unprintable(request.result.error().message));
+  }
+  if (failure_count > 0) {
+    return make_error(is_temporary ? ErrorCause::kUnavailable : ErrorCause::kFailed,
+                      "the request has failed for {} of {} trucks", failure_count, requests.size());
+  }
+  if (std::ranges::any_of(requests,
+                          [](const TruckRequest& request) { return request.result.has_value(); }))
+    return {};
+  return make_error(
+      ErrorCause::kNotFound,
+      "no file on the {} trucks matches; `haul list` shows those that are already saved",
+      requests.size());
 }
 
 }  // namespace
@@ -154,14 +221,49 @@ void add_spool_hint(Client& client, const std::string& truck, const std::string&
   });
 }
 
-Expected<> create_request(Client& client, const QueryParameters& parameters, bool should_wait,
-                          const RequestOutput& output) {
-  return Client::read_json(client.send_request("POST", kRequestsPath, parameters),
-                           [&](const Json& request) -> Expected<> {
-                             HAUL_TRY(write_request(request, output));
-                             return should_wait ? wait_for_request(client, request, output)
-                                                : Expected<>();
-                           });
+Expected<> create_requests(Client& client, const std::vector<std::string>& trucks,
+                           const QueryParameters& parameters, bool should_wait,
+                           const RequestOutput& output) {
+  if (trucks.size() > kMaxRequestedTruckCount) {
+    return make_error(ErrorCause::kInvalidArgument,
+                      "{} trucks exceed the limit of {} for one request", trucks.size(),
+                      kMaxRequestedTruckCount);
+  }
+  std::vector<TruckRequest> requests;
+  for (const std::string& truck : std::set(trucks.begin(), trucks.end())) {
+    QueryParameters truck_parameters = parameters;
+    truck_parameters.emplace("truck", truck);
+    HAUL_TRY(parse_new_request(truck_parameters));
+    requests.push_back({truck});
+  }
+  ClientPool pool(client, kConnectionCount);
+  std::atomic<std::size_t> outage_count = 0;
+  pool.run_jobs(requests.size(), [&](Client& worker, std::size_t index) {
+    TruckRequest& request = requests[index];
+    if (outage_count >= kConnectionCount) {
+      request.result =
+          make_error(ErrorCause::kUnavailable, "not sent, since the server is unavailable");
+      return;
+    }
+    QueryParameters truck_parameters = parameters;
+    truck_parameters.emplace("truck", request.truck);
+    request.result =
+        read_request(worker.send_request("POST", kRequestsPath, truck_parameters), request);
+    outage_count +=
+        !request.result && request.result.error().cause == ErrorCause::kUnavailable ? 1 : 0;
+  });
+  for (std::size_t round = 1;; ++round) {
+    std::vector<TruckRequest*> open_requests;
+    for (TruckRequest& request : requests) {
+      HAUL_TRY(write_changes(request, output));
+      if (request.is_open()) open_requests.push_back(&request);
+    }
+    if (!should_wait || open_requests.empty()) return combine_results(requests);
+    std::this_thread::sleep_for(kPollInterval + kPollIntervalPerRequest * open_requests.size());
+    pool.run_jobs(open_requests.size(), [&](Client& worker, std::size_t index) {
+      poll_request(worker, *open_requests[index], round % kPollsPerReport == 0);
+    });
+  }
 }
 
 Expected<> cancel_request(Client& client, const QueryParameters& parameters,

@@ -16,12 +16,15 @@ void add_spool_hint(Client& client, const std::string& truck, const std::string&
 struct RequestOutput {
   bool is_json = false;
   OutputWriter write;
+  bool names_truck = false;
 };
 
-// `parameters` are those of the API's operation. With `should_wait`, writes each change until the
-// request ends, and fails unless it has saved at least one file, and all that matched.
-Expected<> create_request(Client& client, const QueryParameters& parameters, bool should_wait,
-                          const RequestOutput& output);
+// `parameters` are those of the API's operation, without the truck. A truck that fails stops no
+// other. With `should_wait`, writes each change until all requests end, and fails unless they have
+// saved at least one file, and all that matched.
+Expected<> create_requests(Client& client, const std::vector<std::string>& trucks,
+                           const QueryParameters& parameters, bool should_wait,
+                           const RequestOutput& output);
 // Fails if the request had already ended in another way.
 Expected<> cancel_request(Client& client, const QueryParameters& parameters,
                           const RequestOutput& output);

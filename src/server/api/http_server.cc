@@ -48,8 +48,9 @@ struct Environment {
   void set_credentials(tls::CredentialsPtr new_credentials) {
     credentials = std::move(new_credentials);
     ssl_context.emplace(asio::ssl::context::tls_server);
-    credentials->configure_ssl_context(*ssl_context->native_handle(),
-                                       {tls::Role::kOperator, tls::Role::kViewer});
+    credentials->configure_ssl_context(
+        *ssl_context->native_handle(),
+        {tls::Role::kOperator, tls::Role::kDispatcher, tls::Role::kViewer});
   }
 };
 
@@ -157,8 +158,10 @@ class Connection : public std::enable_shared_from_this<Connection> {
                         .client = peer_};
     request.query = target.substr(std::min(request.path.size() + 1, target.size()));
     for (const auto& field : message) {
-      request.headers.emplace(absl::AsciiStrToLower(std::string(field.name_string())),
-                              field.value());
+      // RFC 9110 section 5.3. A repeated field thus hides no other value.
+      const auto [header, is_new] = request.headers.emplace(
+          absl::AsciiStrToLower(std::string(field.name_string())), field.value());
+      if (!is_new) header->second.append(", ").append(std::string(field.value()));
     }
     environment_.handler(std::move(request), bind_to_thread(&Connection::write_header));
   }

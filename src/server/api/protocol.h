@@ -9,6 +9,7 @@
 
 #include "base/codec.h"
 #include "transport/tls/identity.h"
+#include "upload/protocol/labels.h"
 #include "upload/protocol/truck_report.h"
 
 namespace haul::admin {
@@ -77,6 +78,7 @@ struct TruckStatus {
   // The server that answers the operator adds these.
   bool is_revoked = false;
   std::vector<upload::DocumentVersion> latest_documents;
+  upload::Labels labels;
 };
 
 // In the order of names.

@@ -8,6 +8,7 @@
 
 #include "base/tagged_codec.h"
 #include "base/time.h"
+#include "server/api/group_protocol.h"
 #include "server/api/parameter_reader.h"
 
 namespace haul::admin {
@@ -95,6 +96,7 @@ Expected<TrucksRequest> parse_trucks_request(QueryParameters parameters) {
   ParameterReader reader(std::move(parameters));
   reader.read_optional("cursor", request.cursor, parse_text);
   reader.read_optional("truck", request.truck, parse_text);
+  reader.read_optional("selector", request.selector, parse_selector);
   HAUL_TRY(reader.finish_reading());
   return request;
 }
@@ -165,6 +167,8 @@ Expected<catalog::RemoveQuery> parse_remove_query(QueryParameters parameters) {
 QueryParameters to_parameters(const TrucksRequest& request) {
   QueryParameters parameters{{"cursor", request.cursor}};
   if (request.truck) parameters.emplace("truck", *request.truck);
+  if (!request.selector.empty())
+    parameters.emplace("selector", upload::format_labels(request.selector));
   for (const std::string& name : request.skipped_servers) parameters.emplace("skip_server", name);
   return parameters;
 }

@@ -16,6 +16,9 @@ inline constexpr std::string_view kUploadsPath = "/v1/uploads";
 inline constexpr std::string_view kUploadPath = "/v1/upload";
 inline constexpr std::string_view kLockPath = "/v1/upload/lock";
 inline constexpr std::string_view kContentPath = "/v1/upload/content";
+// Names the person for whom a client acts. It is logged beside the certificate, and grants nothing.
+inline constexpr const char* kUserHeader = "haul-user";
+inline constexpr std::size_t kMaxUserSize = 256;
 
 using server::QueryParameters;
 
@@ -41,6 +44,7 @@ struct TrucksRequest {
   std::string cursor;
   std::set<std::string> skipped_servers;
   std::optional<std::string> truck;
+  upload::Labels selector;
 };
 
 // Each fails with kInvalidArgument, also for a parameter that is unknown or repeated.

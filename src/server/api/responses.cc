@@ -101,7 +101,9 @@ void add_document(JsonWriter& json, std::string_view key, const TruckStatus& tru
     if (candidate.kind == kind) latest = candidate;
   }
   if (latest.version == 0 && report.document.version == 0) return;
-  if (latest.version > report.document.version) {
+  if (kind == upload::DocumentKind::kGroupConfiguration && truck.report.is_from_old_agent()) {
+    report = {latest, "rejected", 0, "an agent of release 0.2 has no groups; upgrade it"};
+  } else if (upload::supersedes_version(latest, report.document.version)) {
     report = {latest, "pending", report.applied_version};
   } else if (latest.version < report.document.version &&
              kind != upload::DocumentKind::kCertificate) {
@@ -144,6 +146,7 @@ void add_link(JsonWriter& json, const upload::LinkReport& link) {
   json.add_text("kind", link.kind);
   json.add_number("bytes_per_second", link.bytes_per_second);
   json.add_number("month_bytes", link.month_bytes);
+  json.add_number("previous_month_bytes", link.previous_month_bytes);
   json.add_number("monthly_quota_bytes", link.monthly_quota_bytes);
   json.add_text("quota_state", link.quota_state);
 }
@@ -151,10 +154,14 @@ void add_link(JsonWriter& json, const upload::LinkReport& link) {
 void add_truck(JsonWriter& json, const TruckStatus& truck) {
   const upload::TruckReport& report = truck.report;
   json.add_text("name", truck.name);
+  json.add_labels("labels", truck.labels);
   json.add_text("last_contact", tls::format_unix_time(truck.last_contact_time));
   json.add_number("connection_count", truck.connection_count);
   json.add_number("backlog_file_count", report.backlog_file_count);
   json.add_number("backlog_bytes", report.backlog_bytes);
+  const bool is_offline =
+      report.blocked_by.empty() && truck.connection_count == 0 && report.backlog_file_count > 0;
+  json.add_text_or_null("blocked_by", is_offline ? "offline" : report.blocked_by);
   json.add_number("spool_used_bytes", report.spool_used_bytes);
   json.add_number("spool_capacity_bytes", report.spool_capacity_bytes);
   json.add_number("dropped_file_count", report.dropped_file_count);
@@ -171,6 +178,7 @@ void add_truck(JsonWriter& json, const TruckStatus& truck) {
   json.add_flag("revoked", truck.is_revoked);
   json.add_object("documents", [&] {
     add_document(json, "fleet_configuration", truck, upload::DocumentKind::kFleetConfiguration);
+    add_document(json, "group_configuration", truck, upload::DocumentKind::kGroupConfiguration);
     add_document(json, "truck_configuration", truck, upload::DocumentKind::kTruckConfiguration);
     add_document(json, "certificate", truck, upload::DocumentKind::kCertificate);
   });

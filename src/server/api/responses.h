@@ -2,6 +2,7 @@
 #pragma once
 
 #include "server/api/fleet_protocol.h"
+#include "server/api/group_protocol.h"
 #include "server/api/http_message.h"
 #include "server/api/protocol.h"
 #include "server/catalog/catalog.h"

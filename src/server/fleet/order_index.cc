@@ -25,7 +25,7 @@ std::optional<std::string> OrderIndex::update_document(const Document& document,
     return key->truck;
   }
   const std::optional<admin::RequestRecord> record = parse_request_document(document);
-  if (!record) return std::nullopt;
+  if (!record) return groups_.update_document(document);
   OpenRequests& requests = requests_[record->truck];
   if (record->state <= admin::RequestState::kUploading) {
     requests[record->request.id] = {*record, record->is_open(unix_seconds)};
@@ -107,6 +107,7 @@ std::vector<upload::TruckDocumentPtr> OrderIndex::list_documents(const std::stri
   static const auto kNoRequests =
       std::make_shared<const TruckDocument>(TruckDocument{{DocumentKind::kRequests}});
   std::vector<upload::TruckDocumentPtr> documents{kNoRequests};
+  if (has_current_groups_) documents.push_back(groups_.get_assignment(truck)->document);
   const std::lock_guard lock(mutex_);
   for (const auto owner : {documents_.find(""), documents_.find(truck)}) {
     if (owner == documents_.end()) continue;
@@ -139,6 +140,9 @@ std::vector<upload::DocumentVersion> OrderIndex::list_latest_versions(
 
 void OrderIndex::annotate_truck(admin::TruckStatus& truck) const {
   truck.latest_documents = list_latest_versions(truck.name);
+  if (!has_current_groups_)
+    truck.latest_documents.push_back(groups_.get_assignment(truck.name)->document->id);
+  truck.labels = groups_.get_labels(truck.name);
   const std::lock_guard lock(mutex_);
   for (upload::DocumentReport& report : truck.report.documents) {
     const DocumentKind kind = report.document.kind;
@@ -146,8 +150,7 @@ void OrderIndex::annotate_truck(admin::TruckStatus& truck) const {
     if (owner == documents_.end() || !owner->second.contains(kind)) continue;
     const TruckDocument& order = *owner->second.at(kind);
     if (order.translation) {
-      if (report.document == order.id && truck.report.agent_version.starts_with("0.2."))
-        report.state = "pending";
+      if (report.document == order.id && truck.report.is_from_old_agent()) report.state = "pending";
       for (std::uint64_t* version : {&report.document.version, &report.applied_version}) {
         if (*version == order.translation->id.version) *version = order.id.version;
       }

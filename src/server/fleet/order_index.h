@@ -1,9 +1,11 @@
 // The documents that each truck must receive, for the packet threads.
 #pragma once
 
+#include <atomic>
 #include <mutex>
 
 #include "server/api/protocol.h"
+#include "server/fleet/group_index.h"
 #include "server/fleet/order_documents.h"
 
 namespace haul::fleet {
@@ -27,6 +29,12 @@ class OrderIndex {
       const std::string& truck) const;
   // Adds the latest versions, and corrects what the truck cannot know about its configurations.
   void annotate_truck(admin::TruckStatus& truck) const;
+  [[nodiscard]] const GroupIndex& get_groups() const { return groups_; }
+  // No truck is sent the configuration of its groups while this server may be behind, since no
+  // version orders those. Returns true if that has just ended.
+  bool set_groups_current(bool is_current) {
+    return !has_current_groups_.exchange(is_current) && is_current;
+  }
 
  private:
   struct Request {
@@ -38,6 +46,8 @@ class OrderIndex {
   void publish_order(const OrderKey& key, const Document& document);
   void publish_requests(const std::string& truck);
 
+  GroupIndex groups_;
+  std::atomic<bool> has_current_groups_ = false;
   mutable std::mutex mutex_;
   // By truck. Those of the fleet are under the empty name.
   std::map<std::string, std::map<upload::DocumentKind, upload::TruckDocumentPtr>> documents_;

@@ -21,14 +21,6 @@ OrderKey make_configuration_key(const std::string& truck) {
           truck};
 }
 
-// Passes `value` to `callback` after a success.
-template <typename Value>
-ResultCallback bind_value(Callback<Value> callback, Value value) {
-  return [callback = std::move(callback), value = std::move(value)](const Expected<>& result) {
-    callback(result.map([&] { return value; }));
-  };
-}
-
 // Its state is kExpired if its time has passed. Empty if `document` is null or no longer listed.
 std::optional<RequestRecord> read_request(const DocumentPtr& document, absl::Time now) {
   if (!document || document->is_expired(absl::ToUnixSeconds(now))) return std::nullopt;
@@ -218,6 +210,13 @@ Document OrderService::make_order(const OrderKey& key, const std::string& conten
   return document;
 }
 
+Document OrderService::make_document(std::string key, Bytes content) const {
+  return {
+      std::move(key),
+      static_cast<std::uint64_t>(std::max<std::int64_t>(absl::ToUnixMillis(read_clock_().time), 1)),
+      {content.begin(), content.end()}};
+}
+
 void OrderService::write_orders(std::vector<Document> documents, ResultCallback callback) {
   std::size_t size = table_.get_size();
   for (const Document& document : documents) {
@@ -225,10 +224,10 @@ void OrderService::write_orders(std::vector<Document> documents, ResultCallback 
     size += document.get_size() - (previous ? previous->get_size() : 0);
   }
   if (size > std::max(kMaxOrderTableSize, table_.get_size())) {
-    return callback(
-        make_error(ErrorCause::kLimitExceeded,
-                   "requests, configurations and certificates would take {} bytes; the limit is {}",
-                   size, kMaxOrderTableSize));
+    return callback(make_error(
+        ErrorCause::kLimitExceeded,
+        "requests, configurations, labels and certificates would take {} bytes; the limit is {}",
+        size, kMaxOrderTableSize));
   }
   replicator_.write_documents(std::move(documents), std::move(callback));
 }

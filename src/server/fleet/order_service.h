@@ -11,6 +11,14 @@ namespace haul::fleet {
 
 using catalog::Callback;
 
+// Passes `value` to `callback` after a success.
+template <typename Value>
+ResultCallback bind_value(Callback<Value> callback, Value value) {
+  return [callback = std::move(callback), value = std::move(value)](const Expected<>& result) {
+    callback(result.map([&] { return value; }));
+  };
+}
+
 // Sans-I/O. A success is durable on a majority of the servers, and a read has every order that
 // succeeded before it. An order that failed with a temporary error may still take effect. A
 // callback may run inside the call.
@@ -50,6 +58,11 @@ class OrderService {
   void order_listing(const std::string& truck, std::uint64_t reported_version,
                      Callback<admin::ListingOrder> callback);
 
+  // Its version is the time, which a write raises above the known version.
+  [[nodiscard]] Document make_document(std::string key, Bytes content) const;
+  // Fails with kLimitExceeded if the orders would take more than their share of the table.
+  void write_orders(std::vector<Document> documents, ResultCallback callback);
+
  private:
   // The time that creates and expires requests.
   [[nodiscard]] Expected<absl::Time> read_agreed_time() const;
@@ -59,7 +72,6 @@ class OrderService {
                                                      absl::Time now) const;
   [[nodiscard]] Document make_order(const OrderKey& key, const std::string& content,
                                     absl::Time time) const;
-  void write_orders(std::vector<Document> documents, ResultCallback callback);
 
   const DocumentTable& table_;
   DocumentReplicator& replicator_;

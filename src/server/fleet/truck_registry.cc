@@ -186,6 +186,23 @@ admin::TruckPage TruckRegistry::find_truck(const std::string& name) const {
                                  : admin::TruckPage{{decode_entry(entry->second)}};
 }
 
+admin::TruckPage TruckRegistry::find_trucks(const std::vector<std::string>& names) const {
+  admin::TruckPage page;
+  std::size_t size = 0;
+  const std::lock_guard lock(mutex_);
+  for (const std::string& name : names) {
+    const auto entry = entries_.find(name);
+    if (entry == entries_.end()) continue;
+    if (size >= kMaxPageBytes) {
+      page.next = page.trucks.back().name;
+      break;
+    }
+    size += entry->second.encoded_status.size();
+    page.trucks.push_back(decode_entry(entry->second));
+  }
+  return page;
+}
+
 std::vector<admin::TruckStatus> TruckRegistry::take_changed_trucks() {
   std::vector<admin::TruckStatus> trucks;
   const std::lock_guard lock(mutex_);

@@ -49,6 +49,8 @@ class TruckRegistry {
                                              std::size_t limit = kPageSize) const;
   // A page with that truck, or an empty one.
   [[nodiscard]] admin::TruckPage find_truck(const std::string& name) const;
+  // `names` ascend. The page may end before the last.
+  [[nodiscard]] admin::TruckPage find_trucks(const std::vector<std::string>& names) const;
   // Up to kPageSize trucks that have contacted this server since they were last returned.
   std::vector<admin::TruckStatus> take_changed_trucks();
   [[nodiscard]] std::size_t get_truck_count() const;

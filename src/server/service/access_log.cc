@@ -11,6 +11,7 @@
 #include "base/file.h"
 #include "base/sha256.h"
 #include "base/text.h"
+#include "server/api/requests.h"
 #include "server/api/responses.h"
 
 namespace haul::server {
@@ -28,6 +29,9 @@ Json describe_request(const HttpRequest& request) {
   Json entry{{"name", client.name},     {"role", to_string(client.role)},
              {"serial", client.serial}, {"method", request.method},
              {"path", request.path},    {"query", request.query}};
+  if (const auto user = request.headers.find(admin::kUserHeader); user != request.headers.end()) {
+    entry["user"] = user->second.substr(0, admin::kMaxUserSize);
+  }
   if (const auto range = request.headers.find("range"); range != request.headers.end()) {
     entry["range"] = range->second;
   }

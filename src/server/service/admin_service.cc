@@ -89,11 +89,14 @@ void AdminService::handle_request(HttpRequest request, HttpResponder respond) {
 
 void AdminService::dispatch_request(const Route& route, HttpRequest request,
                                     HttpResponder respond) {
-  if (route.method != "GET" && !(request.client && request.client->role == tls::Role::kOperator)) {
+  const tls::Role role = request.client ? request.client->role : tls::Role::kViewer;
+  if (route.method != "GET" && role != tls::Role::kOperator &&
+      !(role == tls::Role::kDispatcher && route.allows_dispatcher)) {
     return respond(admin::make_error_response(
         {ErrorCause::kPermissionDenied,
-         fmt::format("{} {} needs the role operator; a viewer may only read", route.method,
-                     route.path)}));
+         fmt::format("{} {} needs the role operator; a {} may only read{}", route.method,
+                     route.path, to_string(role),
+                     role == tls::Role::kDispatcher ? " and request" : "")}));
   }
   auto parameters = parse_query(request.query);
   if (!parameters) return respond(admin::make_error_response(parameters.error()));

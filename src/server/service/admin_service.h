@@ -31,6 +31,7 @@ class AdminService {
     // Runs on the catalog's thread. Responds, unless it returns an error.
     std::function<Expected<>(const Exchange&)> handle;
     bool needs_certificate = true;
+    bool allows_dispatcher = false;  // To change something.
   };
 
   // `catalog` and `fleet` must outlive the service.

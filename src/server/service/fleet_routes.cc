@@ -1,5 +1,7 @@
 #include "server/service/fleet_routes.h"
 
+#include "server/service/group_routes.h"
+
 namespace haul::server {
 namespace {
 
@@ -43,27 +45,42 @@ Expected<std::vector<tls::VerifiedCertificate>> verify_truck_certificates(
 
 }  // namespace
 
-FleetRoutes::FleetRoutes(AdminService& admin, fleet::OrderService& orders, ListingService& listings,
+FleetRoutes::FleetRoutes(AdminService& admin, fleet::OrderService& orders,
+                         fleet::GroupService& groups, ListingService& listings,
                          const FleetView& view, const tls::CredentialsPtr& credentials,
                          AgentConfigCheck check_agent_config)
     : admin_(admin),
       orders_(orders),
+      groups_(groups),
       listings_(listings),
       view_(view),
       credentials_(credentials),
       check_agent_config_(std::move(check_agent_config)) {
-  const auto add_route = [this](std::string_view method, std::string_view path, auto handle) {
-    admin_.add_route({method, path, std::bind_front(handle, this)});
+  const auto add_route = [this](std::string_view method, std::string_view path, auto handle,
+                                bool allows_dispatcher = false) {
+    admin_.add_route({method, path, std::bind_front(handle, this), /*needs_certificate=*/true,
+                      allows_dispatcher});
   };
   add_route("GET", admin::kSpoolPath, &FleetRoutes::get_spool);
-  add_route("POST", admin::kSpoolRefreshPath, &FleetRoutes::refresh_spool);
+  add_route("POST", admin::kSpoolRefreshPath, &FleetRoutes::refresh_spool,
+            /*allows_dispatcher=*/true);
   add_route("GET", admin::kRequestsPath, &FleetRoutes::list_requests);
-  add_route("POST", admin::kRequestsPath, &FleetRoutes::create_request);
+  add_route("POST", admin::kRequestsPath, &FleetRoutes::create_request, /*allows_dispatcher=*/true);
   add_route("GET", admin::kRequestPath, &FleetRoutes::get_request);
-  add_route("DELETE", admin::kRequestPath, &FleetRoutes::cancel_request);
+  add_route("DELETE", admin::kRequestPath, &FleetRoutes::cancel_request,
+            /*allows_dispatcher=*/true);
   add_route("GET", admin::kConfigurationPath, &FleetRoutes::get_configuration);
   add_route("PUT", admin::kConfigurationPath, &FleetRoutes::set_configuration);
   add_route("POST", admin::kCertificatesPath, &FleetRoutes::deliver_certificates);
+  add_group_routes(admin_, groups_, std::bind_front(&FleetRoutes::check_configuration, this));
+}
+
+Expected<> FleetRoutes::check_configuration(const std::string& text) const {
+  if (text.size() > upload::kMaxConfigurationSize) {
+    return make_error(ErrorCause::kLimitExceeded, "the configuration has {} bytes; the limit is {}",
+                      text.size(), upload::kMaxConfigurationSize);
+  }
+  return check_agent_config_(text, "the request body");
 }
 
 Expected<> FleetRoutes::get_spool(const Exchange& exchange) {
@@ -107,6 +124,11 @@ Expected<> FleetRoutes::create_request(const Exchange& exchange) {
   auto record = admin::parse_new_request(exchange.parameters);
   HAUL_TRY(record);
   record->operator_name = exchange.request.client->name;
+  if (const auto user = exchange.request.headers.find(admin::kUserHeader);
+      user != exchange.request.headers.end()) {
+    record->operator_name = fmt::format("{} via {}", user->second.substr(0, admin::kMaxUserSize),
+                                        record->operator_name);
+  }
   orders_.create_request(*record,
                          admin_.make_json_responder<admin::RequestRecord>(exchange.respond));
   return {};
@@ -138,15 +160,12 @@ Expected<> FleetRoutes::set_configuration(const Exchange& exchange) {
   const auto truck = admin::parse_truck_parameter(exchange.parameters, /*is_required=*/false);
   HAUL_TRY(truck);
   const std::string& text = exchange.request.body;
-  if (text.size() > upload::kMaxConfigurationSize) {
-    return make_error(ErrorCause::kLimitExceeded, "the configuration has {} bytes; the limit is {}",
-                      text.size(), upload::kMaxConfigurationSize);
-  }
-  HAUL_TRY(check_agent_config_(text, "the request body"));
+  HAUL_TRY(check_configuration(text));
   view_.find_configuration_version(
       *truck, [this, truck = *truck, text, respond = exchange.respond](std::uint64_t version) {
-        orders_.set_configuration(truck, text, version,
-                                  admin_.make_json_responder<admin::Configuration>(respond));
+        const auto callback = admin_.make_json_responder<admin::Configuration>(respond);
+        truck.empty() ? groups_.set_fleet_configuration(text, version, callback)
+                      : orders_.set_configuration(truck, text, version, callback);
       });
   return {};
 }

@@ -1,7 +1,7 @@
 // The endpoints of the admin API for orders to trucks, and for other replicated documents.
 #pragma once
 
-#include "server/fleet/order_service.h"
+#include "server/fleet/group_service.h"
 #include "server/service/admin_service.h"
 #include "server/service/listing_service.h"
 #include "server/service/service.h"
@@ -12,9 +12,9 @@ namespace haul::server {
 class FleetRoutes {
  public:
   // Adds its routes to `admin`.
-  FleetRoutes(AdminService& admin, fleet::OrderService& orders, ListingService& listings,
-              const FleetView& view, const tls::CredentialsPtr& credentials,
-              AgentConfigCheck check_agent_config);
+  FleetRoutes(AdminService& admin, fleet::OrderService& orders, fleet::GroupService& groups,
+              ListingService& listings, const FleetView& view,
+              const tls::CredentialsPtr& credentials, AgentConfigCheck check_agent_config);
 
  private:
   using Exchange = AdminService::Exchange;
@@ -28,9 +28,11 @@ class FleetRoutes {
   Expected<> get_configuration(const Exchange& exchange);
   Expected<> set_configuration(const Exchange& exchange);
   Expected<> deliver_certificates(const Exchange& exchange);
+  [[nodiscard]] Expected<> check_configuration(const std::string& text) const;
 
   AdminService& admin_;
   fleet::OrderService& orders_;
+  fleet::GroupService& groups_;
   ListingService& listings_;
   const FleetView& view_;
   const tls::CredentialsPtr& credentials_;  // A reload replaces the pointer.

@@ -12,7 +12,7 @@ constexpr Duration kExpiryInterval = 1min;
 constexpr Duration kClockCheckInterval = 200ms;
 // A clock that is far ahead expires requests, and no peer restores those of a single server. So it
 // only hides them, unless its table is larger than this.
-constexpr std::size_t kMaxRetainedTableSize = fleet::kMaxDocumentTableSize / 4;
+constexpr std::size_t kMaxRetainedTableSize = 64 * kMebibyte;
 
 fleet::OrderService::ClockReading read_order_clock(const Backend& backend) {
   const cluster::ClusterTime time = backend.estimate_time();
@@ -39,10 +39,17 @@ FleetService::FleetService(runtime::EventLoop& loop, Backend& backend,
               hooks_.handle_access_change),
       orders_(documents_.get_store().get_table(), documents_.get_replicator(), random_,
               [this] { return read_order_clock(backend_); }),
+      groups_(order_index_.get_groups(), documents_.get_replicator(), orders_),
       listings_(loop, data_directory / "listings", peers_, trucks_),
-      reports_(loop, data_directory / "trucks", peers_, trucks_, orders_),
+      reports_(loop, data_directory / "trucks", peers_, trucks_,
+               [this](const std::vector<admin::TruckStatus>& trucks) {
+                 orders_.record_progress(trucks);
+                 groups_.record_reports(trucks);
+               }),
       refill_(peers_, trucks_, listings_, [this] { reports_.start_snapshot(); }),
-      view_(trucks_, order_index_, hooks_.collect_status, peers_),
+      view_(trucks_, order_index_, hooks_.collect_status, peers_,
+            std::bind_front(&fleet::DocumentReplicator::read_documents,
+                            &documents_.get_replicator(), std::string(fleet::kLabelPrefix))),
       placement_task_(loop.add_task(*this)),
       access_task_(loop.add_task(access_)),
       order_gate_task_(loop.add_task(order_gate_)),
@@ -71,6 +78,8 @@ void FleetService::update_clock() {
 
 void FleetService::process(TimePoint /*now*/) {
   if (placement_ != backend_.get_placement()) update_peers();
+  if (order_index_.set_groups_current(last_expiry_time_ != 0 && has_all_orders()))
+    hooks_.handle_order_change("");
 }
 
 std::optional<std::vector<std::string>> FleetService::list_peers() const {
@@ -134,6 +143,7 @@ void FleetService::answer_query(Bytes request, QueryResponder respond) {
   } else if (const auto* archive_query = std::get_if<ArchiveQuery>(&*query)) {
     answer_archive_query(backend_, *archive_query, std::move(respond));
   } else if (auto* update = std::get_if<TruckUpdate>(&*query)) {
+    groups_.record_reports(update->trucks);
     trucks_.merge_trucks(std::move(update->trucks), trucks_.read_time_ms() / 1000);
     respond({});
   } else {

@@ -1,6 +1,7 @@
 // Everything that a server knows about trucks apart from their uploads, and orders from them.
 #pragma once
 
+#include "server/fleet/group_service.h"
 #include "server/fleet/order_gate.h"
 #include "server/service/backend.h"
 #include "server/service/document_service.h"
@@ -33,6 +34,7 @@ class FleetService final : private Task {
   [[nodiscard]] bool has_all_orders() { return documents_.get_replicator().is_current(); }
   [[nodiscard]] bool is_refilling() const { return refill_.count_pending_peers() > 0; }
   [[nodiscard]] fleet::OrderService& get_orders() { return orders_; }
+  [[nodiscard]] fleet::GroupService& get_groups() { return groups_; }
   [[nodiscard]] ListingService& get_listings() { return listings_; }
   [[nodiscard]] const FleetView& get_view() const { return view_; }
   // Without this server.
@@ -72,6 +74,7 @@ class FleetService final : private Task {
   fleet::OrderGate order_gate_;
   fleet::AccessControl access_;
   fleet::OrderService orders_;
+  fleet::GroupService groups_;
   ListingService listings_;
   ReportService reports_;
   RefillService refill_;

@@ -20,6 +20,7 @@ admin::ServerSummary summarize_status(const admin::ServerStatus& status) {
 }
 
 admin::TruckPage read_page(const TruckRegistry& trucks, const TrucksQuery& query) {
+  if (!query.names.empty()) return trucks.find_trucks(query.names);
   return query.truck ? trucks.find_truck(*query.truck)
                      : trucks.list_trucks(query.after, query.limit);
 }
@@ -47,11 +48,12 @@ admin::TruckPage merge_pages(std::vector<admin::TruckPage> pages, tls::UnixTime 
 }  // namespace
 
 FleetView::FleetView(const TruckRegistry& trucks, const fleet::OrderIndex& orders,
-                     StatusCollector collect_local_status, Peers peers)
+                     StatusCollector collect_local_status, Peers peers, LabelReader read_labels)
     : trucks_(trucks),
       orders_(orders),
       collect_local_status_(std::move(collect_local_status)),
-      peers_(std::move(peers)) {}
+      peers_(std::move(peers)),
+      read_labels_(std::move(read_labels)) {}
 
 void FleetView::collect_status(StatusCallback callback) const {
   collect_local_status_([this, callback = std::move(callback)](admin::ServerStatus status) {
@@ -79,15 +81,37 @@ void FleetView::list_trucks(const admin::TrucksRequest& request,
                             std::function<void(admin::FleetPage)> callback) const {
   // The client may be revoked. An error would keep `haul status` from explaining this server.
   if (!trucks_.is_access_current()) return callback({.is_complete = false});
+  if (request.selector.empty()) return query_servers(request, std::move(callback));
+  read_labels_([this, request, callback = std::move(callback)](const Expected<>& result) {
+    result ? query_servers(request, callback) : callback({.is_complete = false});
+  });
+}
+
+void FleetView::query_servers(const admin::TrucksRequest& request,
+                              std::function<void(admin::FleetPage)> callback) const {
   const auto names = peers_.list_names();
   std::vector<std::string> servers = names.value_or(std::vector<std::string>{});
   std::erase_if(servers, [&](const auto& name) { return request.skipped_servers.contains(name); });
   const std::uint32_t limit = std::clamp(kMergedPageSize / (1 + servers.size()), kMinServerPageSize,
                                          TruckRegistry::kPageSize);
-  const TrucksQuery query{request.cursor, limit, request.truck};
-  auto handle_answers = [this, names, servers, query,
+  TrucksQuery query{request.cursor, limit, request.truck};
+  admin::TruckPage selection_end;
+  if (!request.selector.empty()) {
+    const fleet::GroupIndex& groups = orders_.get_groups();
+    if (!request.truck) {
+      const admin::LabelPage selection =
+          groups.list_trucks({request.selector, request.cursor}, TruckRegistry::kPageSize);
+      for (const admin::LabelledTruck& truck : selection.trucks) query.names.push_back(truck.name);
+      if (!selection.next.empty()) selection_end.next = selection.next;
+    }
+    if (request.truck
+            ? !upload::matches_selector(groups.get_labels(*request.truck), request.selector)
+            : query.names.empty())
+      return callback({});
+  }
+  auto handle_answers = [this, names, servers, query, selection_end,
                          callback = std::move(callback)](const cluster::QueryAnswers& answers) {
-    std::vector<admin::TruckPage> pages{read_page(trucks_, query)};
+    std::vector<admin::TruckPage> pages{read_page(trucks_, query), selection_end};
     admin::FleetPage result;
     std::set<std::string> silent_servers;
     if (names) silent_servers.insert(names->begin(), names->end());

@@ -18,9 +18,12 @@ class FleetView {
   // Yields this server's own status, whose members have no summary.
   using StatusCollector = std::function<void(StatusCallback)>;
 
+  // Succeeds once `orders` has every label.
+  using LabelReader = std::function<void(fleet::ResultCallback)>;
+
   // `trucks` and `orders` must outlive the view.
   FleetView(const TruckRegistry& trucks, const fleet::OrderIndex& orders,
-            StatusCollector collect_local_status, Peers peers);
+            StatusCollector collect_local_status, Peers peers, LabelReader read_labels = {});
 
   [[nodiscard]] const TruckRegistry& get_local_trucks() const { return trucks_; }
   void collect_local_status(StatusCallback callback) const {
@@ -37,12 +40,15 @@ class FleetView {
   void answer_query(const PeerQuery& query, QueryResponder respond) const;
 
  private:
+  void query_servers(const admin::TrucksRequest& request,
+                     std::function<void(admin::FleetPage)> callback) const;
   [[nodiscard]] admin::TruckPage annotate_page(admin::TruckPage page) const;
 
   const TruckRegistry& trucks_;
   const fleet::OrderIndex& orders_;
   StatusCollector collect_local_status_;
   Peers peers_;
+  LabelReader read_labels_;
 };
 
 }  // namespace haul::server

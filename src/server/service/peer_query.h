@@ -22,7 +22,8 @@ struct TrucksQuery {
   std::string after;
   std::uint32_t limit = 0;
   std::optional<std::string> truck;  // Only this one.
-  HAUL_FIELDS(after, limit, truck)
+  std::vector<std::string> names;    // Unless it is empty, only these, in ascending order.
+  HAUL_FIELDS(after, limit, truck, names)
 };
 
 // Answered with fleet::DocumentReply.

@@ -86,7 +86,8 @@ class PolicyRoutes {
 void add_policy_routes(AdminService& admin, catalog::Policy& policy) {
   const PolicyRoutes routes(admin, policy);
   admin.add_route({"GET", admin::kHoldsPath, std::bind_front(&PolicyRoutes::list_holds, routes)});
-  admin.add_route({"POST", admin::kHoldsPath, std::bind_front(&PolicyRoutes::add_hold, routes)});
+  admin.add_route({"POST", admin::kHoldsPath, std::bind_front(&PolicyRoutes::add_hold, routes),
+                   /*needs_certificate=*/true, /*allows_dispatcher=*/true});
   admin.add_route(
       {"DELETE", admin::kHoldsPath, std::bind_front(&PolicyRoutes::release_holds, routes)});
   admin.add_route(

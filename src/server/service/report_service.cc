@@ -14,11 +14,11 @@ constexpr Duration kSnapshotInterval = 10s;
 }  // namespace
 
 ReportService::ReportService(runtime::EventLoop& loop, std::filesystem::path snapshot_path,
-                             Peers peers, TruckRegistry& trucks, fleet::OrderService& orders)
+                             Peers peers, TruckRegistry& trucks, ChangeHandler handle_changes)
     : snapshot_path_(std::move(snapshot_path)),
       peers_(std::move(peers)),
       trucks_(trucks),
-      orders_(orders),
+      handle_changes_(std::move(handle_changes)),
       change_timer_(loop.add_timer(kChangeInterval, [this](TimePoint) { forward_changes(); })),
       page_timer_(loop.add_timer(kPageInterval, [this](TimePoint) { forward_next_page(); })),
       snapshot_timer_(loop.add_timer(kSnapshotInterval, [this](TimePoint) { start_snapshot(); })) {
@@ -36,7 +36,7 @@ void ReportService::save_snapshot() {
 
 void ReportService::forward_changes() {
   const std::vector<admin::TruckStatus> trucks = trucks_.take_changed_trucks();
-  orders_.record_progress(trucks);
+  handle_changes_(trucks);
   forward_trucks(trucks);
 }
 

@@ -2,7 +2,6 @@
 #pragma once
 
 #include "os/runtime/worker_pool.h"
-#include "server/fleet/order_service.h"
 #include "server/fleet/truck_registry.h"
 #include "server/service/peer_query.h"
 
@@ -11,9 +10,12 @@ namespace haul::server {
 // Use it on the thread of `loop`. The arguments must outlive it.
 class ReportService {
  public:
+  // Receives the trucks that have just contacted this server.
+  using ChangeHandler = std::function<void(const std::vector<admin::TruckStatus>&)>;
+
   // Blocks while it reads the snapshot.
   ReportService(runtime::EventLoop& loop, std::filesystem::path snapshot_path, Peers peers,
-                TruckRegistry& trucks, fleet::OrderService& orders);
+                TruckRegistry& trucks, ChangeHandler handle_changes);
 
   void start_snapshot() {
     file_pool_.submit([this] { save_snapshot(); });
@@ -29,7 +31,7 @@ class ReportService {
   std::filesystem::path snapshot_path_;
   Peers peers_;
   TruckRegistry& trucks_;
-  fleet::OrderService& orders_;
+  ChangeHandler handle_changes_;
   std::string page_cursor_;
   runtime::EventLoop::Registration change_timer_;
   runtime::EventLoop::Registration page_timer_;

@@ -134,8 +134,9 @@ class Service {
         settings.startup.data_directory / "access.log");
     add_policy_routes(*admin_, backend_->get_policy());
     add_archive_routes(*admin_, *backend_, configuration_.credentials->get_identity().name);
-    fleet_routes_.emplace(*admin_, fleet_->get_orders(), fleet_->get_listings(), fleet_->get_view(),
-                          configuration_.credentials, std::move(check_agent_config));
+    fleet_routes_.emplace(*admin_, fleet_->get_orders(), fleet_->get_groups(),
+                          fleet_->get_listings(), fleet_->get_view(), configuration_.credentials,
+                          std::move(check_agent_config));
 
     auto host = runtime::ServerHost::open(make_host_options(settings));
     if (!host) return attribute_error("listen", host.error());

@@ -22,16 +22,19 @@ std::string_view to_string(Role role) {
       return "operator";
     case Role::kViewer:
       return "viewer";
+    case Role::kDispatcher:
+      return "dispatcher";
   }
   return "unknown";
 }
 
 Expected<Role> parse_role(std::string_view text) {
-  for (const Role role : {Role::kTruck, Role::kServer, Role::kOperator, Role::kViewer}) {
+  for (const Role role :
+       {Role::kTruck, Role::kServer, Role::kOperator, Role::kViewer, Role::kDispatcher}) {
     if (text == to_string(role)) return role;
   }
   return make_error(ErrorCause::kInvalidArgument,
-                    "role '{}' is not truck, server, operator or viewer", text);
+                    "role '{}' is not truck, server, operator, dispatcher or viewer", text);
 }
 
 std::string format_unix_time(UnixTime time) {

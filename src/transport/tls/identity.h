@@ -13,7 +13,7 @@
 namespace haul::tls {
 
 // Stored in the subject's organizational unit.
-enum class Role : std::uint8_t { kTruck, kServer, kOperator, kViewer };
+enum class Role : std::uint8_t { kTruck, kServer, kOperator, kViewer, kDispatcher };
 
 std::string_view to_string(Role role);
 Expected<Role> parse_role(std::string_view text);

@@ -202,6 +202,7 @@ class SpoolAgent final : public Agent {
     status.documents = control_.list_documents();
     if (const auto* channel = control_.find_connected_channel())
       status.control_server = channel->get_server().to_string();
+    status.blocked_by = find_blocking_cause(status, context_.may_save_files);
     return status;
   }
 

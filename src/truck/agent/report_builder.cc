@@ -31,7 +31,9 @@ upload::TruckReport build_report(const AgentStatus& status, const SpoolContext& 
                              .documents = status.documents,
                              .requests = context.requests.list_reports(),
                              .last_drop_unix_seconds = truck.last_drop_unix_seconds,
-                             .gap_count = truck.gap_count};
+                             .gap_count = truck.gap_count,
+                             .blocked_by = status.blocked_by,
+                             .has_groups = true};
   if (status.backlog_file_count > 0) {
     report.oldest_file_name = summary.oldest_path.substr(0, upload::kMaxReportTextSize);
     report.oldest_file_unix_seconds = Duration(summary.oldest_modification_time_ns) / 1s;
@@ -46,9 +48,30 @@ upload::TruckReport build_report(const AgentStatus& status, const SpoolContext& 
          .bytes_per_second = link.bytes_per_second,
          .month_bytes = link.month_bytes,
          .monthly_quota_bytes = link.monthly_quota,
-         .quota_state = std::string(get_quota_state(link))});
+         .quota_state = std::string(get_quota_state(link)),
+         .previous_month_bytes = link.previous_month_bytes});
   }
   return report;
+}
+
+std::string_view find_blocking_cause(const AgentStatus& status, bool may_save_files) {
+  const auto has_link_limit = [&](std::string_view limit) {
+    return std::ranges::count(status.links, limit, &LinkStatus::limit) > 0;
+  };
+  if (status.is_paused) return "paused";
+  if (status.backlog_file_count == 0) return "";
+  if (!may_save_files) return status.control_server.empty() ? "no_link" : "configuration";
+  if (std::ranges::count(status.classes, "sending", &ClassStatus::state) > 0) {
+    const bool has_rate = std::ranges::any_of(status.links, &LinkStatus::bytes_per_second);
+    return !has_rate && has_link_limit("server") ? "server" : "";
+  }
+  for (const ClassStatus& entry : status.classes) {
+    if (entry.state == "suspended") return "server";
+    if (entry.state != "awaiting_link") continue;
+    if (entry.links == to_string(LinkPolicy::kUnmeteredOnly)) return "no_unmetered_link";
+    return has_link_limit("quota") ? "quota" : "no_link";
+  }
+  return status.failed_file_count > 0 ? "file_error" : "";
 }
 
 std::vector<std::string> list_exhausted_links(const upload::TruckReport& report) {

@@ -13,4 +13,7 @@ upload::TruckReport build_report(const AgentStatus& status, const SpoolContext& 
 
 std::vector<std::string> list_exhausted_links(const upload::TruckReport& report);
 
+// For AgentStatus::blocked_by, from the other fields.
+std::string_view find_blocking_cause(const AgentStatus& status, bool may_save_files);
+
 }  // namespace haul::agent

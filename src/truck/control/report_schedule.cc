@@ -12,8 +12,15 @@ using upload::TruckReport;
 constexpr Duration kMinInterval = 1s;
 constexpr Duration kMaxInterval = 1h;
 
+// The other causes come and go with each attempt.
+std::string_view get_lasting_cause(const TruckReport& report) {
+  const std::string_view cause = report.blocked_by;
+  return cause == "no_link" || cause == "server" || cause == "file_error" ? "" : cause;
+}
+
 bool has_urgent_change(const TruckReport& old_report, const TruckReport& report) {
   return old_report.documents != report.documents || old_report.requests != report.requests ||
+         get_lasting_cause(old_report) != get_lasting_cause(report) ||
          !std::ranges::equal(old_report.links, report.links, {}, &LinkReport::quota_state,
                              &LinkReport::quota_state);
 }

@@ -40,13 +40,15 @@ void reject_document(SettingsSlot& slot, const Error& error) {
 
 std::string_view get_document_name(DocumentKind kind) {
   if (kind == DocumentKind::kCertificate) return "certificate";
+  if (kind == DocumentKind::kGroupConfiguration) return "group_configuration";
   return kind == DocumentKind::kTruckConfiguration ? "truck_configuration" : "fleet_configuration";
 }
 
 SettingsTrial::SettingsTrial(const std::vector<SettingsSlot>& slots, Applier applier)
     : applier_(std::move(applier)) {
-  for (const DocumentKind kind : {DocumentKind::kCertificate, DocumentKind::kTruckConfiguration,
-                                  DocumentKind::kFleetConfiguration}) {
+  for (const DocumentKind kind :
+       {DocumentKind::kCertificate, DocumentKind::kTruckConfiguration,
+        DocumentKind::kFleetConfiguration, DocumentKind::kGroupConfiguration}) {
     const auto slot = std::ranges::find(slots, kind, &SettingsSlot::kind);
     slots_.push_back(slot == slots.end() ? SettingsSlot{kind} : *slot);
   }
@@ -69,14 +71,14 @@ Expected<> SettingsTrial::apply_stored_documents(TimePoint now, bool resumes_tri
 Expected<> SettingsTrial::apply_valid_documents(bool may_suspend) {
   const auto old_conflicts = conflicts_;
   const SettingsSlot old_certificate = slots_[0];
-  std::array<std::string, 2> errors;  // With both configurations, by the certificate's bit.
+  std::array<std::string, 2> errors;  // With all configurations, by the certificate's bit.
   Expected<> result;
   // Each bit omits one document, and the certificate is kept the longest.
-  for (const unsigned omitted_bits :
-       {0b000U, 0b010U, 0b100U, 0b110U, 0b001U, 0b011U, 0b101U, 0b111U}) {
+  for (unsigned attempt = 0; attempt < 1U << slots_.size(); ++attempt) {
+    const unsigned omitted_bits = (attempt << 1U & 0b1110U) | attempt >> 3U;
     if (omitted_bits > 1 && !may_suspend) continue;
     conflicts_.clear();
-    for (const std::size_t index : {1, 2}) {
+    for (const std::size_t index : {1, 2, 3}) {
       if ((omitted_bits >> index & 1U) != 0 && !slots_[index].confirmed.content.empty())
         conflicts_[slots_[index].kind] = errors.at(omitted_bits & 1U);
     }
@@ -142,7 +144,7 @@ void SettingsTrial::update(TimePoint now, bool is_connected, bool may_start) {
   const auto is_new_configuration = [](const SettingsSlot* slot) {
     return slot->kind != DocumentKind::kCertificate && slot->rollback_count == 0;
   };
-  if (slots.size() == 2 && std::ranges::all_of(slots, is_new_configuration) &&
+  if (slots.size() >= 2 && std::ranges::all_of(slots, is_new_configuration) &&
       start_trial(now, slots)) {
     return;
   }
@@ -236,14 +238,14 @@ RemoteSettings SettingsTrial::get_settings() const {
     if (slot.state == State::kOnTrial) return slot.latest.content;
     return conflicts_.contains(slot.kind) ? std::string() : slot.confirmed.content;
   };
-  return {get_text(slots_[0]), get_text(slots_[1]), get_text(slots_[2])};
+  return {get_text(slots_[0]), get_text(slots_[1]), get_text(slots_[2]), get_text(slots_[3])};
 }
 
 std::vector<upload::DocumentReport> SettingsTrial::list_reports() const {
   constexpr std::array kStateNames{"applied", "trial", "trial", "rejected", "rolled_back"};
   std::vector<upload::DocumentReport> reports;
   for (const SettingsSlot& slot : slots_) {
-    if (slot.latest.version == 0) continue;
+    if (slot.latest.version == 0 && slot.state == State::kApplied) continue;
     reports.push_back({.document = {slot.kind, slot.latest.version},
                        .state = kStateNames.at(static_cast<std::size_t>(slot.state)),
                        .applied_version = slot.confirmed.version,

@@ -17,6 +17,7 @@ struct RemoteSettings {
   std::string certificate;
   std::string truck_configuration;
   std::string fleet_configuration;
+  std::string group_configuration;  // See upload::DocumentKind::kGroupConfiguration.
 
   bool operator==(const RemoteSettings&) const = default;
 };
@@ -50,7 +51,7 @@ struct SettingsSlot {
   bool operator==(const SettingsSlot&) const = default;
 };
 
-// Tries two pending configurations together, since either alone may be a combination that the
+// Tries pending configurations together, since one alone may be a combination that the
 // operator never ordered. Otherwise, and after a failure, it tries one document at a time, so that
 // a failure names its cause. Performs no I/O and reads no clock.
 class SettingsTrial {

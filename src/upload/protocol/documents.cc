@@ -37,8 +37,9 @@ std::int64_t SpoolEntry::estimate_start_unix_seconds() const {
 }
 
 bool supersedes_version(const DocumentVersion& document, std::uint64_t held_version) {
-  return document.kind == DocumentKind::kRequests ? document.version != held_version
-                                                  : document.version > held_version;
+  const bool is_hash = document.kind == DocumentKind::kRequests ||
+                       document.kind == DocumentKind::kGroupConfiguration;
+  return is_hash ? document.version != held_version : document.version > held_version;
 }
 
 Expected<> validate_request_pattern(const std::string& pattern) {

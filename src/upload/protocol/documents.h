@@ -18,6 +18,7 @@ inline constexpr std::size_t kMaxTruckDocumentSize = kMebibyte;
 inline constexpr std::size_t kMaxConfigurationSize = 32 * kKibibyte;
 inline constexpr std::size_t kMaxOpenRequestCount = 64;  // Of one truck.
 inline constexpr std::size_t kMaxRequestPatternSize = 1024;
+inline constexpr char kLayerSeparator = '\0';  // No TOML text contains it.
 // Of a SpoolListing before its compression.
 inline constexpr std::size_t kMaxListingEntryCount = 100'000;
 inline constexpr std::size_t kMaxListingSize = 16 * kMebibyte;
@@ -30,6 +31,9 @@ enum class DocumentKind : std::uint8_t {
   kRequests = 4,            // RequestList. Its version is a hash, and 0 for an empty list.
   kListingOrder = 5,        // Empty. Asks for a new SpoolListing.
   kSpoolListing = 6,        // The only one from a truck: one zstd frame of a SpoolListing.
+  // TOML texts in rising precedence, between the fleet's and the truck's. Its version is a hash,
+  // and 0 without any.
+  kGroupConfiguration = 7,
 };
 
 struct DocumentVersion {

@@ -60,7 +60,7 @@ Expected<> validate_upload_name(const std::string& name) {
 Expected<> validate_truck_report(const TruckReport& report) {
   const std::size_t entry_count =
       std::max({report.links.size(), report.fallbacks.size(), report.documents.size()});
-  std::size_t label_size = report.agent_version.size();
+  std::size_t label_size = std::max(report.agent_version.size(), report.blocked_by.size());
   std::size_t text_size = std::max(report.oldest_file_name.size(), report.last_error.size());
   for (const LinkReport& link : report.links) {
     label_size = std::max({label_size, link.name.size(), link.state.size(), link.kind.size(),

@@ -23,9 +23,10 @@ struct LinkReport {
   std::uint64_t month_bytes = 0;  // Billed in the current billing month, across restarts.
   std::optional<std::uint64_t> monthly_quota_bytes;
   std::string quota_state;  // "unmetered", "available", "reserve" or "exhausted"; may be empty.
+  std::optional<std::uint64_t> previous_month_bytes;
 
   HAUL_FIELDS(name, state, sent_bytes, kind, bytes_per_second, month_bytes, monthly_quota_bytes,
-              quota_state)
+              quota_state, previous_month_bytes)
   bool operator==(const LinkReport&) const = default;
 };
 
@@ -72,11 +73,15 @@ struct TruckReport {
   std::optional<ReportStamp> stamp;  // The monotonic time is added to it when the report is sent.
   // Saved gap records of followed logs, since the state was created.
   std::uint64_t gap_count = 0;
+  std::string blocked_by;   // Why no file is uploaded; see docs/fleet.md. May be empty.
+  bool has_groups = false;  // False for an agent of release 0.2.
+
+  [[nodiscard]] bool is_from_old_agent() const { return !agent_version.empty() && !has_groups; }
 
   HAUL_FIELDS(backlog_file_count, backlog_bytes, spool_used_bytes, spool_capacity_bytes, links,
               fallbacks, dropped_file_count, dropped_bytes, agent_version, oldest_file_name,
               oldest_file_unix_seconds, last_error, last_error_unix_seconds, documents, requests,
-              last_drop_unix_seconds, sequence, stamp, gap_count)
+              last_drop_unix_seconds, sequence, stamp, gap_count, blocked_by, has_groups)
   bool operator==(const TruckReport&) const = default;
 };
 

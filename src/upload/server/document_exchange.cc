@@ -32,6 +32,7 @@ void DocumentExchange::send_documents(Buffer& output) {
   for (TruckDocumentPtr document : hooks_.list_documents(truck_)) {
     if (!accepts_stamps_ && document->translation) document = document->translation;
     const auto [kind, version] = document->id;
+    if (!accepts_stamps_ && kind == DocumentKind::kGroupConfiguration) continue;
     std::uint64_t& held_version = held_versions_[kind];
     if (version == held_version || !(supersedes_version(document->id, held_version) ||
                                      replaces_higher_version(kind, held_version)))

@@ -6,8 +6,8 @@
 namespace haul::agent {
 namespace {
 
-// More than a month, in case a server's clock has jumped ahead and returns.
-constexpr std::size_t kMaxDayCount = 36;
+// More than two months, in case a server's clock has jumped ahead and returns.
+constexpr std::size_t kMaxDayCount = 67;
 constexpr std::int64_t kSecondsPerDay = 86'400;
 // An allowance follows the traffic, so that little of it is unused at a power loss. It is renewed
 // when half of it is used, which leaves the other half for the duration of the write.
@@ -56,7 +56,9 @@ void LinkBudget::set_time(std::int64_t unix_seconds) {
     const std::int64_t month = get_month(link, day_);
     if (month <= get_month(link, old_day)) continue;
     counts.daily_bytes.erase(counts.daily_bytes.upper_bound(day_), counts.daily_bytes.end());
-    std::erase_if(counts.undated_bytes, [&](const auto& entry) { return entry.first != month; });
+    std::erase_if(counts.undated_bytes, [&](const auto& entry) {
+      return entry.first != month && entry.first != month - 1;
+    });
   }
 }
 
@@ -127,6 +129,18 @@ std::uint64_t LinkBudget::get_used_bytes(const std::string& link) const {
   return total;
 }
 
+std::uint64_t LinkBudget::get_previous_month_bytes(const std::string& link) const {
+  const auto counts = counts_.find(link);
+  if (counts == counts_.end()) return 0;
+  const std::int64_t month = get_month(link, day_) - 1;
+  const auto undated = counts->second.undated_bytes.find(month);
+  std::uint64_t total = undated == counts->second.undated_bytes.end() ? 0 : undated->second;
+  for (const auto& [day, byte_count] : counts->second.daily_bytes) {
+    if (get_month(link, day) == month) total += byte_count;
+  }
+  return total;
+}
+
 bool LinkBudget::is_exhausted(const std::string& link) const {
   const std::optional<std::uint64_t> quota = get_settings(link).monthly_quota;
   return quota && get_used_bytes(link) >= *quota;
@@ -165,7 +179,7 @@ std::set<std::string> LinkBudget::list_links() const {
   std::set<std::string> links;
   for (const auto& [link, settings] : settings_) links.insert(link);
   for (const auto& [link, counts] : counts_) {
-    if (get_used_bytes(link) > 0) links.insert(link);
+    if (get_used_bytes(link) + get_previous_month_bytes(link) > 0) links.insert(link);
   }
   return links;
 }

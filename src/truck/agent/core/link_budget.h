@@ -67,6 +67,7 @@ class LinkBudget {
   [[nodiscard]] const std::vector<LinkBinding>& get_bindings() const { return bindings_; }
   [[nodiscard]] LinkSettings get_settings(const std::string& link) const;
   [[nodiscard]] std::uint64_t get_used_bytes(const std::string& link) const;
+  [[nodiscard]] std::uint64_t get_previous_month_bytes(const std::string& link) const;
   [[nodiscard]] bool is_exhausted(const std::string& link) const;
   // Only its reserve is left.
   [[nodiscard]] bool is_in_reserve(const std::string& link) const;
@@ -77,7 +78,7 @@ class LinkBudget {
   [[nodiscard]] mptcp::InterfacePolicy make_policy(LinkPolicy link_policy,
                                                    const std::vector<NetworkInterface>& interfaces,
                                                    bool uses_reserve = false) const;
-  // The links with settings, and those that have carried bytes.
+  // The links with settings, and those that have carried bytes in this month or the previous one.
   [[nodiscard]] std::set<std::string> list_links() const;
 
   // A billed link is about to exceed its stored allowance.

@@ -19,6 +19,18 @@ LinkBudget make_budget(const std::vector<LinkUsage>& usage = {}) {
   return budget;
 }
 
+TEST(PreviousMonthTest, HasEveryDayOfThePreviousBillingMonth) {
+  constexpr std::int64_t kFirstDay = 20'832;  // 2027-01-14.
+  LinkBudget budget({});
+  budget.set_settings({{"modem", {.reset_day = 15}}});
+  for (std::int64_t day = kFirstDay; day < kFirstDay + 60; ++day) {
+    budget.set_time(day * 86'400);
+    budget.add_bytes("modem", 1);
+  }
+  EXPECT_EQ(budget.get_used_bytes("modem"), 28U);
+  EXPECT_EQ(budget.get_previous_month_bytes("modem"), 31U);
+}
+
 TEST(LinkBudgetTest, PolicyFollowsMeteringAndQuota) {
   const std::vector<NetworkInterface> interfaces{{1, "modem"}, {2, "wifi"}};
   const auto wifi = Pair(2, InterfaceUse::kActive);

@@ -23,9 +23,10 @@ struct LinkStatus {
   std::uint64_t rtt_ms = 0;
   std::uint64_t loss_per_million = 0;  // Of the recently sent bytes.
   std::uint64_t repeated_bytes = 0;    // Since the start or the last reload.
+  std::uint64_t previous_month_bytes = 0;
 
   HAUL_FIELDS(name, state, is_metered, month_bytes, monthly_quota, kind, cause, limit,
-              bytes_per_second, rtt_ms, loss_per_million, repeated_bytes)
+              bytes_per_second, rtt_ms, loss_per_million, repeated_bytes, previous_month_bytes)
 };
 
 struct ClassStatus {
@@ -64,11 +65,13 @@ struct AgentStatus {
   std::vector<upload::DocumentReport> documents;
   std::uint64_t pending_bytes = 0;         // Uncommitted, of the files in ClassStatus::file_count.
   std::uint64_t waiting_backup_count = 0;  // In the state directory, without space in the spool.
+  std::string blocked_by;                  // See TruckReport.
 
   HAUL_FIELDS(truck, is_paused, backlog_file_count, backlog_bytes, settling_file_count,
               failed_file_count, retained_file_count, saved_file_count, saved_bytes, last_error,
               last_error_age_seconds, classes, links, dropped_file_count, dropped_bytes,
-              on_request_file_count, control_server, documents, pending_bytes, waiting_backup_count)
+              on_request_file_count, control_server, documents, pending_bytes, waiting_backup_count,
+              blocked_by)
 };
 
 }  // namespace haul::agent

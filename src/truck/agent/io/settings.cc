@@ -1,5 +1,6 @@
 #include "truck/agent/io/settings.h"
 
+#include <absl/strings/str_split.h>
 #include <spdlog/spdlog.h>
 
 #include <algorithm>
@@ -244,10 +245,12 @@ Expected<> check_fleet_config(std::string_view text, const std::string& source_n
 
 Expected<Settings> load_settings(const SettingsSource& source, std::string_view file_text,
                                  const control::RemoteSettings& remote) {
-  const std::vector<config::ConfigLayer> layers{
-      {file_text, source.config_file.value_or("")},
-      {remote.fleet_configuration, "fleet configuration"},
-      {remote.truck_configuration, "truck configuration"}};
+  std::vector<config::ConfigLayer> layers{{file_text, source.config_file.value_or("")},
+                                          {remote.fleet_configuration, "fleet configuration"}};
+  for (const absl::string_view text :
+       absl::StrSplit(remote.group_configuration, upload::kLayerSeparator))
+    layers.push_back({{text.data(), text.size()}, "group configuration"});
+  layers.push_back({remote.truck_configuration, "truck configuration"});
   for (const auto& [text, source_name] : std::span(layers).subspan(1)) {
     HAUL_TRY(check_remote_layer(text, source_name, parse_stored_pattern));
   }

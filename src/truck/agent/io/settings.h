@@ -56,7 +56,8 @@ void warn_about_unused_policies(const Settings& settings);
 
 // The configuration file's content; empty if there is none.
 Expected<std::string> read_settings_text(const SettingsSource& source);
-// In rising precedence: `file_text`, the fleet's and the truck's configuration, the command line.
+// In rising precedence: `file_text`, the configurations of the fleet, the groups and the truck, the
+// command line.
 Expected<Settings> load_settings(const SettingsSource& source, std::string_view file_text,
                                  const control::RemoteSettings& remote = {});
 // Checks a configuration for the fleet or for one truck by itself. It may name no path.

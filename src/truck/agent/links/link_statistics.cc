@@ -72,7 +72,8 @@ std::vector<LinkStatus> LinkStatistics::describe_links(
                     .month_bytes = budget.get_used_bytes(name),
                     .monthly_quota = settings.monthly_quota,
                     .limit = "idle",
-                    .repeated_bytes = totals.repeated_bytes};
+                    .repeated_bytes = totals.repeated_bytes,
+                    .previous_month_bytes = budget.get_previous_month_bytes(name)};
     if (totals.sent_bytes > old_totals.sent_bytes) {
       link.loss_per_million = 1'000'000 *
                               (totals.retransmitted_bytes - old_totals.retransmitted_bytes) /

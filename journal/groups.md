@@ -1,0 +1,38 @@
+# Groups and rollouts
+
+## Problem
+
+An operator's trial could not group trucks by depot, and its 5% rollout, a loop of `fleet configure --truck`, replaced a truck's quota override.
+
+## Delivery
+
+| Option | Why not |
+|---|---|
+| The servers merge the groups into the fleet's document | It would reach agents of 0.2.1, but needs a version that rises with every input. A maximum of times misses a write by a slow clock, and a sum falls when a truck leaves a group |
+| Trucks receive all groups and their labels, and select themselves | Every truck would pay for each change of any group, on a metered link |
+| **A document kind of its own, whose version is a hash** | Chosen. Widening a rollout then sends nothing to the trucks that have it |
+
+A hash orders nothing, so a server that is behind could undo a change. It therefore sends this document only once it has caught up, and while it hears from a majority.
+
+Each label is its own document: with one per truck, two operators who set different keys would both succeed, and one change would be lost.
+
+Precedence follows the selector, not the time of the write, so that repeating a command changes no other group's effect. A rollout lies above its group's layer instead of
+replacing it, since a rollout to the whole fleet could not replace the fleet's document.
+
+## Stopping
+
+A truck that enters a tunnel during its trial also rolls back, so one failure must not stop 6,000 trucks. But successes arrive within seconds and a rollback only after 30 s, so
+a share of the finished trials, a tenth, stops a bad configuration at its first report and tolerates tunnels under a good one. Each server counts the reports that it has, which
+needs no messages, and with many servers errs towards stopping. The stop is written with the lowest possible version, so it never replaces the operator's next order.
+
+A stopped rollout is withdrawn from all its trucks. Leaving it on those that had applied it would need a record of them.
+
+## Requests to many trucks
+
+The client resolves the selector and sends one request for each truck, on 32 connections. A batch operation would be faster, but this way `access.log` names each truck, a truck at its
+limit of open requests stops no other, and cancellation and the console needed no change.
+
+## Why a truck is behind
+
+The agent derives `blocked_by` from its own status, and the server adds `offline`. Only the lasting causes send a report at once: `no_link`, `server` and `file_error` change with each
+attempt, and would spend a metered link's budget.

@@ -1,0 +1,182 @@
+#include "admin/client/bulk_download.h"
+
+#include <sys/stat.h>
+#include <unistd.h>
+
+#include <mutex>
+#include <set>
+
+#include "admin/client/client_pool.h"
+#include "admin/client/download.h"
+#include "admin/client/output_directory.h"
+#include "admin/client/output_paths.h"
+#include "base/file.h"
+#include "base/tagged_codec.h"
+#include "base/text.h"
+#include "base/time.h"
+
+namespace haul::admin {
+namespace {
+
+using catalog::CatalogEntry;
+using Clock = std::chrono::steady_clock;
+
+constexpr std::size_t kConnectionCount = 16;
+constexpr std::size_t kMaxVersionCount = 5'000'000;
+// So many temporary failures in a row mean that the server is down.
+constexpr std::size_t kMaxConsecutiveFailureCount = 2 * kConnectionCount;
+constexpr Duration kTerminalProgressInterval = 200ms;
+constexpr Duration kLogProgressInterval = 10s;
+
+Expected<std::vector<CatalogEntry>> list_entries(Client& client, const BulkDownload& download) {
+  std::vector<CatalogEntry> entries;
+  std::size_t skipped_count = 0;
+  for (const std::string& truck : std::set(download.trucks.begin(), download.trucks.end())) {
+    ListRequest request = download.selection;
+    request.query.truck = truck;
+    do {
+      Expected<catalog::ListPage> page = client.list_uploads(request);
+      HAUL_TRY(page);
+      skipped_count += std::erase_if(page->entries, [&](const CatalogEntry& entry) {
+        return entry.is_replicated && !entry.is_complete() && !download.allow_partial;
+      });
+      std::ranges::move(page->entries, std::back_inserter(entries));
+      request.query.after = page->next;
+      if (entries.size() > kMaxVersionCount) {
+        return make_error(ErrorCause::kLimitExceeded,
+                          "more than {} versions match; narrow the selection", kMaxVersionCount);
+      }
+    } while (request.query.after);
+  }
+  if (skipped_count > 0) {
+    fmt::print(stderr, "skipping {} incomplete versions; --partial writes their committed bytes\n",
+               skipped_count);
+  }
+  if (!entries.empty()) return entries;
+  return make_error(ErrorCause::kNotFound,
+                    "no saved file matches; `haul request` fetches those that are on a truck");
+}
+
+class Downloader {
+ public:
+  Downloader(const OutputDirectory& directory, const std::vector<CatalogEntry>& entries)
+      : directory_(directory), total_count_(entries.size()) {
+    for (const CatalogEntry& entry : entries) total_bytes_ += entry.committed_offset;
+  }
+
+  // Thread-safe.
+  void download_entry(Client& client, const CatalogEntry& entry, const std::string& path) {
+    if (consecutive_failure_count_ >= kMaxConsecutiveFailureCount) return;
+    const Expected<Sha256Digest> digest = write_file(client, entry, path);
+    const std::lock_guard lock(mutex_);
+    if (digest) {
+      consecutive_failure_count_ = 0;
+      digests_[path] = *digest;
+      return;
+    }
+    fmt::print(stderr, "{}cannot download {:?}: {}\n", get_line_start(), path,
+               escape_unprintable(digest.error().message));
+    const bool is_temporary = digest.error().is_temporary();
+    consecutive_failure_count_ += is_temporary ? 1 : 0;
+    has_permanent_failure_ |= !is_temporary;
+  }
+
+  Expected<> finish(const OutputWriter& write) const {
+    fmt::print(stderr, "{}", get_line_start());
+    HAUL_TRY(directory_.finish(digests_));
+    HAUL_TRY(write(describe_progress() + '\n'));
+    if (digests_.size() == total_count_) return {};
+    return make_error(has_permanent_failure_ ? ErrorCause::kFailed : ErrorCause::kUnavailable,
+                      "{} of {} files are missing; the same command resumes",
+                      total_count_ - digests_.size(), total_count_);
+  }
+
+ private:
+  Expected<Sha256Digest> write_file(Client& client, const CatalogEntry& entry,
+                                    const std::string& path) {
+    if (!entry.is_replicated)
+      return make_error(ErrorCause::kUnavailable, "only one server has its bytes now");
+    if (entry.is_complete() && directory_.has_file(path, entry.size, entry.sha256.value())) {
+      add_progress(entry.size);
+      return *entry.sha256;
+    }
+    const std::string name = to_hex(compute_sha256(encode_tagged(entry.key)));
+    // No hash would reveal a wrong prefix of an incomplete version.
+    if (!entry.is_complete()) directory_.remove_partial_file(name);
+    Expected<OutputDirectory::File> file = directory_.open_partial_file(name);
+    HAUL_TRY(file);
+    const std::uint64_t resumed_size = file->hash.byte_count;
+    const Expected<> result =
+        download_remainder(client, entry, file->hash, [&](Bytes bytes) -> Expected<> {
+          if (!write_all(file->descriptor, bytes)) {
+            return make_system_error(errno == ENOSPC ? ErrorCause::kNoSpace : ErrorCause::kFailed,
+                                     "the write failed");
+          }
+          add_progress(bytes.size());
+          return {};
+        });
+    if (!result && (!result.error().is_temporary() || file->hash.byte_count == 0)) {
+      directory_.remove_partial_file(name);
+      // A power loss may have damaged the bytes of the earlier run.
+      if (resumed_size > 0 && result.error().cause == ErrorCause::kDamaged)
+        return write_file(client, entry, path);
+    }
+    HAUL_TRY(result);
+    add_progress(resumed_size);
+    if (entry.modification_time_ns > 0) {
+      const timespec time = absl::ToTimespec(absl::FromUnixNanos(entry.modification_time_ns));
+      ::futimens(file->descriptor.get(), std::array{time, time}.data());
+    }
+    HAUL_TRY(directory_.publish_file(name, path));
+    return file->hash.compute_digest();
+  }
+
+  void add_progress(std::uint64_t byte_count) {
+    const std::lock_guard lock(mutex_);
+    written_bytes_ = std::min(written_bytes_ + byte_count, total_bytes_);
+    if (Clock::now() - progress_time_ <
+        (is_terminal_ ? kTerminalProgressInterval : kLogProgressInterval))
+      return;
+    progress_time_ = Clock::now();
+    fmt::print(stderr, "{}{}{}", get_line_start(), describe_progress(), is_terminal_ ? "" : "\n");
+  }
+
+  [[nodiscard]] std::string describe_progress() const {
+    return fmt::format("{} of {} files, {} of {}", digests_.size(), total_count_,
+                       format_byte_count(static_cast<double>(written_bytes_)),
+                       format_byte_count(static_cast<double>(total_bytes_)));
+  }
+
+  // Erases the progress line.
+  [[nodiscard]] std::string_view get_line_start() const { return is_terminal_ ? "\r\x1b[K" : ""; }
+
+  const OutputDirectory& directory_;
+  const bool is_terminal_ = ::isatty(STDERR_FILENO) == 1;
+  const std::size_t total_count_;
+  std::uint64_t total_bytes_ = 0;
+  std::atomic<std::size_t> consecutive_failure_count_ = 0;
+  std::mutex mutex_;
+  std::map<std::string, Sha256Digest> digests_;  // By path.
+  std::uint64_t written_bytes_ = 0;
+  bool has_permanent_failure_ = false;
+  Clock::time_point progress_time_ = Clock::now();
+};
+
+}  // namespace
+
+Expected<> download_versions(Client& client, const BulkDownload& download,
+                             const OutputWriter& write) {
+  const Expected<std::vector<CatalogEntry>> entries = list_entries(client, download);
+  HAUL_TRY(entries);
+  const std::vector<std::string> paths = assign_output_paths(*entries);
+  const Expected<OutputDirectory> directory = OutputDirectory::open(download.output_directory);
+  HAUL_TRY(directory);
+  Downloader downloader(*directory, *entries);
+  ClientPool(client, kConnectionCount)
+      .run_jobs(paths.size(), [&](Client& worker, std::size_t index) {
+        downloader.download_entry(worker, (*entries)[index], paths[index]);
+      });
+  return downloader.finish(write);
+}
+
+}  // namespace haul::admin

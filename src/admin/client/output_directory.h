@@ -1,0 +1,44 @@
+// The files of `haul get --output-dir`.
+#pragma once
+
+#include <filesystem>
+#include <map>
+
+#include "base/file_descriptor.h"
+#include "base/sha256.h"
+
+namespace haul::admin {
+
+// Paths are results of assign_output_paths(). No symbolic link below the directory is followed.
+// Thread-safe, and every method blocks.
+class OutputDirectory {
+ public:
+  struct File {
+    FileDescriptor descriptor;  // At its end.
+    Sha256State hash;           // Of its content.
+  };
+
+  // Creates the directory, and locks it against another download.
+  static Expected<OutputDirectory> open(const std::filesystem::path& path);
+
+  [[nodiscard]] bool has_file(const std::string& path, std::uint64_t size,
+                              const Sha256Digest& digest) const;
+  // With the bytes of an earlier run. `name` is a base name.
+  [[nodiscard]] Expected<File> open_partial_file(const std::string& name) const;
+  void remove_partial_file(const std::string& name) const;
+  [[nodiscard]] Expected<> publish_file(const std::string& name, const std::string& path) const;
+  // Makes the files durable, and then adds `digests`, by path, to those of earlier runs.
+  [[nodiscard]] Expected<> finish(const std::map<std::string, Sha256Digest>& digests) const;
+
+ private:
+  OutputDirectory(std::filesystem::path path, FileDescriptor root, FileDescriptor partial_directory)
+      : path_(std::move(path)),
+        root_(std::move(root)),
+        partial_directory_(std::move(partial_directory)) {}
+
+  std::filesystem::path path_;
+  FileDescriptor root_;
+  FileDescriptor partial_directory_;
+};
+
+}  // namespace haul::admin

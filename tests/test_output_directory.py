@@ -1,0 +1,116 @@
+"""`haul get --output-dir`."""
+
+import os
+import signal
+import subprocess
+
+import pytest
+
+from harness import open_route
+from harness.files import compute_sha256, write_random_file
+from harness.ingest_tier import list_uploads
+
+
+@pytest.fixture
+def route(testbed):
+    return open_route(testbed, "udp")
+
+
+def save_text(route, name, text, truck="truck-1"):
+    process = route.start_client("send", "-", f"--name={name}", stdin=subprocess.PIPE,
+                                 credentials=route.testbed.get_credentials("truck", truck))
+    process.popen.communicate(text.encode())
+    assert process.wait() == 0, process.describe()
+
+
+def save_file(route, name, size, unix_seconds):
+    path = route.testbed.make_path("source") / name
+    sha256 = write_random_file(path, size, unix_seconds)
+    os.utime(path, (unix_seconds, unix_seconds))
+    assert route.start_client("send", path).wait() == 0
+    return sha256
+
+
+def read_files(directory):
+    """Also checks that SHA256SUMS covers each."""
+    result = subprocess.run(["sha256sum", "--check", "--strict", "SHA256SUMS"], cwd=directory,
+                            capture_output=True, check=True)
+    files = {str(path.relative_to(directory)): path for path in directory.rglob("*")
+             if path.is_file() and path != directory / "SHA256SUMS"}
+    assert result.stdout.count(b": OK\n") == len(files)
+    return files
+
+
+def test_writes_every_version_of_several_trucks_inside_the_directory(route):
+    names = ["../../escape", "/absolute", "a", "a/b", "line\nbreak\\", "n" * 300, ".", "empty/"]
+    for name in names:
+        save_text(route, name, name)
+    for text in ("old", "new"):
+        save_text(route, "camera/clip.mp4", text)
+    save_text(route, "clip", "", "truck-2")
+    save_text(route, "clip", "other", "truck-3")
+    parent = route.testbed.make_path("parent")
+    directory = parent / "nested/output"
+    for _ in range(2):
+        result = route.server.run_admin("get", "--truck", "truck-1", "truck-2",
+                                        "--output-dir", directory)
+        assert result.returncode == 0 and "11 of 11 files" in result.stdout, result.stderr
+        files = {name: path.read_text() for name, path in read_files(directory).items()}
+        assert sorted(files.values()) == sorted([*names, "old", "new", ""])
+    assert all(directory in (path, *path.parents) for path in (parent / "nested").rglob("*"))
+    old = min((row for row in list_uploads(route.server) if row["name"] == "camera/clip.mp4"),
+              key=lambda row: row["completion_sequence"])
+    assert files["truck-1/camera/clip.mp4"] == "new" and files["truck-2/clip"] == ""
+    assert files[f"truck-1/camera/clip.mp4@{old['upload_id']}.mp4"] == "old"
+
+
+def test_selects_by_time_and_prefix_and_repairs_a_changed_file(route):
+    hashes = {name: save_file(route, name, 1000, 1_700_000_000 + 3600 * index)
+              for index, name in enumerate(["a1", "a2", "b3"])}
+    directory = route.testbed.make_path("output")
+    arguments = ["--truck", "truck-1", "--output-dir", directory]
+    assert route.server.run_admin("get", *arguments, "--prefix", "c").returncode == 3
+    assert route.server.run_admin("get", *arguments, "--prefix", "a",
+                                  "--since", 1_700_000_001).returncode == 0
+    assert list(read_files(directory)) == ["truck-1/a2"]
+    assert (directory / "truck-1/a2").stat().st_mtime == 1_700_003_600
+    assert route.server.run_admin("get", *arguments, "--prefix", "b").returncode == 0
+    assert len(read_files(directory)) == 2
+    (directory / "truck-1/a2").write_bytes(bytes(1000))
+    assert route.server.run_admin("get", *arguments).returncode == 0
+    assert {path.name: compute_sha256(path) for path in read_files(directory).values()} == hashes
+
+
+def test_follows_no_symbolic_link_and_continues_after_a_failure(route):
+    for name in ("linked/file", "replaced", "other"):
+        save_text(route, name, name)
+    directory, outside = route.testbed.make_path("output"), route.testbed.make_path("outside")
+    outside.mkdir()
+    (directory / "truck-1").mkdir(parents=True)
+    (directory / "truck-1/linked").symlink_to(outside)
+    for name in ("truck-1/replaced", "SHA256SUMS"):
+        (directory / name).symlink_to(outside / "target")
+    result = route.server.run_admin("get", "--truck", "truck-1", "--output-dir", directory)
+    assert result.returncode == 1 and "1 of 3 files are missing" in result.stderr
+    assert list(outside.iterdir()) == []
+    assert (directory / "truck-1/replaced").read_text() == "replaced"
+
+
+@pytest.mark.parametrize("is_damaged", [False, True])
+def test_resumes_within_a_file(route, is_damaged):
+    sha256 = save_file(route, "clip", 200_000_000, 1_700_000_000)
+    directory = route.testbed.make_path("output")
+    arguments = ["get", *route.server.get_admin_arguments(), "--truck", "truck-1",
+                 "--output-dir", directory]
+    # The limit on the file size ends the process in the middle of the file.
+    result = subprocess.run(["prlimit", "--fsize=50000000", "--core=0", route.testbed.binary,
+                             *arguments], capture_output=True)
+    assert result.returncode == -signal.SIGXFSZ
+    [partial_path] = directory.glob(".haul-partial/*")
+    if is_damaged:
+        with partial_path.open("r+b") as file:
+            file.write(b"damage")
+    assert route.testbed.run_haul(*arguments).returncode == 0
+    assert [compute_sha256(path) for path in read_files(directory).values()] == [sha256]
+    log = (route.server.data_directory / "access.log").read_text()
+    assert "bytes=50000000-" in log and log.count("bytes=0-16777215") == 1 + is_damaged
