@@ -115,6 +115,45 @@ TEST_F(CaptureScheduleTest, OvertakenLogStaysBehindIfTheStateIsLostAtTheNextComp
   expect_latest_size(first_, 3000, "engine.log");
 }
 
+class SlowSpoolTest : public ClusterFixture {
+ protected:
+  SlowSpoolTest()
+      : ClusterFixture(
+            {.agents = {{.is_fat = true, .max_job_delay = 1s}}, .shares_first_truck = true}) {}
+
+  // Replaces `log` by a file of `size` bytes, after the job with the agent's `count`th access to
+  // it.
+  void replace_log_after_access(const InodePtr& log, std::size_t count, std::size_t size) {
+    SimulatedSpool& spool = get_agent().get_spool();
+    spool.get_observer().handle_access = [=, this, &spool](const InodePtr& inode) mutable {
+      if (inode != log || --count != 0) return;
+      cluster_.get_world().get_scheduler().call_after(0s, [=, &spool] {
+        spool.create_file("engine.log", Buffer(size, 'b'));
+        --log->writer_count;
+      });
+    };
+  }
+};
+
+// The agent can learn of the new log before it gets the result of an earlier read of the old one.
+TEST_F(SlowSpoolTest, ReplacedLogStaysBehindItsSuccessor) {
+  SimulatedSpool& spool = get_agent().get_spool();
+  for (std::size_t index = 0; index < 40; ++index) {
+    const InodePtr log = spool.create_file("engine.log", Buffer(2000 + index, 'a'));
+    ++log->writer_count;
+    cluster_.run_for(5s);
+    if (index % 2 == 0) {
+      get_agent().kill_process();
+      get_agent().start_process();
+    } else {
+      spool.write_file(*log, Buffer(1000 + index, 'c'));
+    }
+    replace_log_after_access(log, 1 + index / 2 % (index % 2 == 0 ? 20 : 2), 3000 + index);
+    ASSERT_TRUE(wait_for_uploads(2min)) << get_agent().describe_state();
+    expect_latest_size(first_, 3000 + index, "engine.log");
+  }
+}
+
 class UnwatchedSpoolTest : public ClusterFixture {
  protected:
   UnwatchedSpoolTest()

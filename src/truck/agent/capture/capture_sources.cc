@@ -81,7 +81,7 @@ bool CaptureTable::offer_file(const std::string& path, const QueuedFile& file,
 }
 
 // The file holds the next generation, unless it is a copy that has changed.
-void CaptureTable::release_source(Generation& generation) {
+void CaptureTable::release_source(Generation& generation, bool is_superseded) {
   const GenerationState& state = generation.state;
   const CaptureHeader& header = state.header;
   SourceCandidate candidate{
@@ -95,7 +95,7 @@ void CaptureTable::release_source(Generation& generation) {
   candidate.start_time_ns = candidate.creation_time_ns;
   candidate.follows_overwrite = state.is_overwritten;
   // What has replaced a log outside the spool is saved, but not as a version of that log.
-  candidate.is_superseded = state.is_overwritten && !state.is_in_spool;
+  candidate.is_superseded = is_superseded || (state.is_overwritten && !state.is_in_spool);
   next_match_time_ = {};
   if (state.is_in_spool && (header.path != header.name || !has_room())) {
     observer_->request_observation(header.path);

@@ -133,6 +133,13 @@ void CaptureTable::add_gap_record(Generation& generation) {
   observer_->handle_generation(*generation.gap_record);
 }
 
+bool CaptureTable::has_successor(const Generation& generation) const {
+  const CaptureHeader& header = generation.get_header();
+  return std::ranges::any_of(generations_, [&](const Generation& other) {
+    return other.get_header().name == header.name && other.get_header().number > header.number;
+  });
+}
+
 bool CaptureTable::has_room() const { return generations_.size() < kMaxGenerationCount; }
 
 void CaptureTable::handle_write(std::uint64_t inode) {
@@ -234,24 +241,21 @@ void CaptureTable::read_log(Generation& generation, bool is_poll) {
         reader.read_log(settings, request);
       },
       [this, &generation, is_poll, now, system_time = environment_.read_system_time(),
-       was_rotated = generation.is_rotated()] {
+       was_rotated = generation.is_rotated(), had_successor = has_successor(generation)] {
         generation.read_time = now;
         if (generation.state.scanned_size > 0)
           generation.get_scan_budget().record_scan(now, context_.now,
                                                    generation.state.scanned_size);
         if (generation.pending_poll_count > 0) --generation.pending_poll_count;
         if (generation.is_removed) return;
-        if (generation.state.released_file) return release_source(generation);
+        if (generation.state.released_file)
+          return release_source(generation, /*is_superseded=*/has_successor(generation));
         generation.intact_system_time = system_time;
         // A logger that reuses its oldest file returns it to the name, as the latest generation.
-        const bool is_reused = was_rotated && !generation.is_rotated() &&
-                               std::ranges::any_of(generations_, [&](const Generation& other) {
-                                 return other.get_header().name == generation.get_header().name &&
-                                        other.get_header().number > generation.get_header().number;
-                               });
-        if (is_reused) {
-          return run_job(generation, JobPurpose::kRead, &LogReader::release_source,
-                         [this, &generation] { release_source(generation); });
+        if (was_rotated && had_successor && !generation.is_rotated()) {
+          return run_job(
+              generation, JobPurpose::kRead, &LogReader::release_source,
+              [this, &generation] { release_source(generation, /*is_superseded=*/false); });
         }
         if (is_poll) handle_poll(generation);
       });

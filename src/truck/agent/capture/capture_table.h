@@ -77,6 +77,7 @@ class CaptureTable final : public Task {
                              std::optional<std::uint64_t> record_number = {});
   void start_generation(const SourceCandidate& candidate, std::uint64_t start_offset = 0);
   void add_gap_record(Generation& generation);
+  [[nodiscard]] bool has_successor(const Generation& generation) const;
   [[nodiscard]] bool has_room() const;
 
   void update_generation(Generation& generation);
@@ -86,7 +87,7 @@ class CaptureTable final : public Task {
   void read_log(Generation& generation, bool is_poll);
   void apply_state(Generation& generation, GenerationState state);
   void handle_poll(Generation& generation);
-  void release_source(Generation& generation);
+  void release_source(Generation& generation, bool is_superseded);
   [[nodiscard]] bool may_end_generation(const Generation& generation);
   void match_candidates();
   void handle_match(const SourceMatch& match, std::list<SourceCandidate>::iterator position);
