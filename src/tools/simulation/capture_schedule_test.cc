@@ -1,5 +1,7 @@
 // Captures of followed logs under combinations of faults that random seeds have found.
+#include "tools/simulation/simulated_captures.h"
 #include "tools/simulation/testing/cluster_fixture.h"
+#include "truck/agent/capture/capture_file.h"
 
 namespace haul::simulation {
 namespace {
@@ -113,6 +115,39 @@ TEST_F(CaptureScheduleTest, OvertakenLogStaysBehindIfTheStateIsLostAtTheNextComp
   ASSERT_TRUE(wait_for_uploads(90s)) << get_agent().describe_state();
   expect_latest_size(first_, 2000, "engine.log.1");
   expect_latest_size(first_, 3000, "engine.log");
+}
+
+// The process is killed between the header that gives up the bytes and its sync.
+TEST_F(CaptureScheduleTest, ReleasedBytesDoNotReturnTornAfterAKillAndAPowerLoss) {
+  get_agent().kill_process();
+  SimulatedSpool& spool = get_agent().get_spool();
+  const auto captures = make_simulated_captures(spool, /*has_token=*/true);
+  const std::string path = agent::make_capture_path(1);
+  const auto load_capture = [&](const std::string& boot_id) {
+    return agent::CaptureFile::load_file(captures->open_file(path, false).value(), {}, boot_id)
+        .value();
+  };
+  const Buffer content(20'000, 'a');
+  for (int count = 0; count < 50; ++count) {
+    agent::CaptureHeader header{.id = 1};
+    const auto capture = agent::CaptureFile::create_file({std::shared_ptr<void>(), &spool},
+                                                         *captures, header, "first")
+                             .value();
+    header.stat.size = header.captured_size = content.size();
+    ASSERT_TRUE(capture->write_bytes(0, content) && capture->write_header(header) &&
+                capture->sync());
+    header.captured_size = 0;
+    ASSERT_TRUE(capture->write_header(header));
+    load_capture("first");
+    spool.lose_power();
+    const auto loaded = load_capture("second");
+    Buffer bytes(loaded->get_header().captured_size);
+    ASSERT_TRUE(loaded->read_bytes(0, bytes));
+    ASSERT_EQ(std::ranges::count(bytes, 'a'), std::ssize(bytes));
+    ASSERT_TRUE(spool.remove_file(path));
+  }
+  get_agent().start_process();
+  ASSERT_TRUE(upload_file(file_x_));
 }
 
 class SlowSpoolTest : public ClusterFixture {

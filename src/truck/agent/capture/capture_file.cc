@@ -88,6 +88,9 @@ Expected<std::shared_ptr<CaptureFile>> CaptureFile::load_file(
     if (slot && (!latest || slot->sequence > latest->sequence)) latest = std::move(slot);
   }
   if (!latest) return nullptr;
+  // A killed process may not have synced that slot. An older one must not return after a power
+  // loss, with bytes that this run has freed.
+  if (latest->boot_id == boot_id) std::ignore = file->sync();
   auto capture = std::make_shared<CaptureFile>();
   capture->file_ = std::move(file);
   capture->slot_ = *latest;
