@@ -757,6 +757,7 @@ components:
         id: {type: string}
         truck: {type: string}
         pattern: {type: string}
+        pattern_hex: {type: string, description: The bytes of a pattern that is not UTF-8.}
         since: {type: [string, "null"], format: date-time}
         until: {type: [string, "null"], format: date-time}
         operator: {type: string}

@@ -23,6 +23,18 @@ parses five pages at once. Alternating on a busy machine, 15 starts each: 0.60 t
 - Names reach the page only as text nodes, and the content security policy makes any assignment of markup throw. A truck's
   file is always an attachment, so an uploaded `.html` cannot run with the token.
 
+## Behind a login proxy
+
+The proxy authenticates itself with the token that the path already had, so the browser never learns it and every proxy can send it. A second secret in a header, or a client
+certificate, would add a mechanism and protect nothing more. `Host` is then the proxy's, and the check against DNS rebinding is dropped, since such a page lacks the token.
+The check of `Origin` stays, because the proxy adds the token to any request with its cookie.
+
+The server logs the user beside the certificate and grants nothing for it, so any client may send that header. A repeated header is refused: a proxy that appends to the
+browser's own would otherwise let a user choose the name.
+
+A browser gives a page no reason for a failed download. The page therefore reads the first byte before it starts one, which costs one more line in `access.log`. A failure
+later in the file still shows only in the browser's list.
+
 ## Left
 
 - "Dropped" stays on a truck for as long as its agent's state does, since the report has a count and no time.

@@ -19,10 +19,12 @@ CHROMIUM_ARGUMENTS = [
     "--host-resolver-rules=MAP * ~NOTFOUND, EXCLUDE 127.0.0.1", "--window-size=1280,1000"]
 
 
-def start_console(server: Server, role: str = "operator") -> tuple[Process, str]:
+def start_console(server: Server, role: str = "operator",
+                  *arguments: object) -> tuple[Process, str]:
     """Returns the process and its URL."""
     process = server.testbed.start_haul("console", "--admin", server.admin_address,
-                                        "--credentials", server.testbed.get_credentials(role))
+                                        "--credentials", server.testbed.get_credentials(role),
+                                        *arguments)
     process.wait_while_running(lambda: process.read_stdout().endswith("\n"), "the console's URL")
     return process, process.read_stdout().strip()
 

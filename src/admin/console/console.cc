@@ -26,14 +26,15 @@ using TextMap = std::map<std::string_view, std::string_view>;
 
 constexpr std::size_t kTokenSize = 16;
 constexpr std::size_t kWorkerCount = 8;
+constexpr std::size_t kSharedWorkerCount = 48;
 constexpr std::uint64_t kBlockSize = 4 * kMebibyte;
 constexpr Duration kMinRetriedReadDuration = 10s;
 // With one more timeout of the client, it stays below the 60 s that HttpServer allows a response.
 constexpr Duration kReadRetryPeriod = 40s;
 constexpr std::string_view kApiPrefix = "api";
 // The page may call only these operations directly. It cannot remove a file or configure a truck.
-constexpr std::array<std::string_view, 6> kForwardedOperations{
-    "GET /v1/uploads",  "GET /v1/spool",     "POST /v1/spool/refresh",
+constexpr std::array kForwardedOperations{
+    "GET /v1/upload",   "GET /v1/uploads",   "GET /v1/spool",     "POST /v1/spool/refresh",
     "GET /v1/requests", "POST /v1/requests", "DELETE /v1/request"};
 constexpr std::string_view kPagePolicy =
     "default-src 'none'; script-src 'self'; style-src 'self'; connect-src 'self'; "
@@ -101,10 +102,11 @@ Expected<std::string> read_range_with_retries(Client& client, const catalog::Cat
   }
 }
 
-class LoopbackConsole final : public Console {
+class HttpConsole final : public Console {
  public:
-  explicit LoopbackConsole(const Client& client) : client_(client) {}
-  ~LoopbackConsole() override { http_.stop(); }
+  HttpConsole(const Client& client, AccessPolicy policy)
+      : client_(client), policy_(std::move(policy)) {}
+  ~HttpConsole() override { http_.stop(); }
 
   Expected<> listen(const SocketAddress& address) {
     return http_.listen(address, /*uses_tls=*/false)
@@ -115,7 +117,7 @@ class LoopbackConsole final : public Console {
   }
 
   [[nodiscard]] std::string get_url() const override {
-    return fmt::format("http://{}/{}/", address_.to_string(), token_);
+    return fmt::format("http://{}/{}/", address_.to_string(), policy_.token);
   }
 
  private:
@@ -134,28 +136,32 @@ class LoopbackConsole final : public Console {
 
   // Responds, unless it returns an error.
   Expected<> route_request(const HttpRequest& request, const HttpResponder& respond) {
-    const Expected<std::string> path = authorize_request(request, token_);
-    HAUL_TRY(path);
+    const Expected<Authorization> authorization = authorize_request(request, policy_);
+    HAUL_TRY(authorization);
+    const std::string& path = authorization->path;
+    const std::string& user = authorization->user;
     const Expected<QueryParameters> parameters = server::parse_query(request.query);
     HAUL_TRY(parameters);
-    if (!path->starts_with(kApiPrefix)) {
-      respond(make_web_file_response(path->empty() ? "index.html" : *path));
+    if (!path.starts_with(kApiPrefix)) {
+      respond(make_web_file_response(path.empty() ? "index.html" : path));
       return {};
     }
-    const std::string api_path = path->substr(kApiPrefix.size());
+    const std::string api_path = path.substr(kApiPrefix.size());
     const std::string operation = request.method + " " + api_path;
     if (operation == "GET /fleet") {
-      respond(make_json_response(describe_fleet(*parameters)));
+      respond(make_json_response(describe_fleet(*parameters, user)));
     } else if (operation == "GET /truck") {
-      submit_job([=, this](Client& client) {
+      submit_job(user, [=, this](Client& client) {
         respond(make_json_response(fetch_truck(client, *parameters)));
       });
     } else if (operation == "GET /content") {
       const Expected<catalog::VersionQuery> query = admin::parse_version_query(*parameters);
       HAUL_TRY(query);
-      submit_job([=, this](Client& client) { send_content(client, *query, request, respond); });
+      submit_job(user, [=, this](Client& client) {
+        send_content(client, user, *query, request, respond);
+      });
     } else if (std::ranges::count(kForwardedOperations, operation) > 0) {
-      submit_job([=, method = request.method](Client& client) {
+      submit_job(user, [=, method = request.method](Client& client) {
         respond(make_json_response(client.send_request(method.c_str(), api_path, *parameters)));
       });
     } else {
@@ -165,7 +171,7 @@ class LoopbackConsole final : public Console {
     return {};
   }
 
-  Expected<std::string> describe_fleet(const QueryParameters& parameters) {
+  Expected<std::string> describe_fleet(const QueryParameters& parameters, const std::string& user) {
     const FleetSnapshot snapshot = monitor_.get_snapshot();
     Expected<Json> page = snapshot.trucks->select_page(parameters);
     HAUL_TRY(page);
@@ -175,7 +181,7 @@ class LoopbackConsole final : public Console {
                   {"age_seconds", absl::ToDoubleSeconds(absl::Now() - snapshot.read_time)},
                   {"error", snapshot.error ? Json(snapshot.error->message) : Json()},
                   {"endpoint", client_.get_endpoint()},
-                  {"user", client_.get_identity().name},
+                  {"user", user.empty() ? client_.get_identity().name : user},
                   {"role", to_string(client_.get_identity().role)}});
     return dump_json(*page);
   }
@@ -199,12 +205,12 @@ class LoopbackConsole final : public Console {
     return dump_json(truck);
   }
 
-  void send_content(Client& client, const catalog::VersionQuery& query, const HttpRequest& request,
-                    const HttpResponder& respond) {
+  void send_content(Client& client, const std::string& user, const catalog::VersionQuery& query,
+                    const HttpRequest& request, const HttpResponder& respond) {
     const Expected<catalog::CatalogEntry> entry = client.find_version(query);
     if (!entry) return respond(admin::make_error_response(entry.error()));
     server::respond_with_content(request, *entry,
-                                 std::bind_front(&LoopbackConsole::read_block, this),
+                                 std::bind_front(&HttpConsole::read_block, this, user),
                                  [respond, entry = *entry](HttpResponse response) {
                                    if (response.headers.contains("ETag"))
                                      mark_as_download(response, entry);
@@ -212,9 +218,9 @@ class LoopbackConsole final : public Console {
                                  });
   }
 
-  void read_block(const catalog::CatalogEntry& entry, std::uint64_t offset,
+  void read_block(const std::string& user, const catalog::CatalogEntry& entry, std::uint64_t offset,
                   const server::BlockCallback& callback) {
-    submit_job([=](Client& client) {
+    submit_job(user, [=](Client& client) {
       const server::ByteRange range{offset, std::min(offset + kBlockSize, entry.committed_offset)};
       callback(read_range_with_retries(client, entry, range).map([](std::string bytes) {
         const auto owner = std::make_shared<const std::string>(std::move(bytes));
@@ -224,34 +230,32 @@ class LoopbackConsole final : public Console {
   }
 
   // Each worker keeps one connection to the server.
-  void submit_job(std::function<void(Client&)> job) {
-    workers_.submit([this, job = std::move(job)] {
+  void submit_job(const std::string& user, std::function<void(Client&)> job) {
+    workers_.submit([this, user, job = std::move(job)] {
       thread_local Client client(client_);
       client.reload_credentials();
+      client.set_user(user);
       job(client);
     });
   }
 
   const Client client_;
-  const std::string token_ = create_token();
+  const AccessPolicy policy_;
   SocketAddress address_;
   FleetMonitor monitor_{client_};
-  server::HttpServer http_{nullptr, std::bind_front(&LoopbackConsole::handle_request, this)};
-  runtime::WorkerPool workers_{kWorkerCount,
+  server::HttpServer http_{nullptr, std::bind_front(&HttpConsole::handle_request, this)};
+  runtime::WorkerPool workers_{policy_.user_header.empty() ? kWorkerCount : kSharedWorkerCount,
                                "haul-console"};  // Its jobs hold connections of http_.
 };
 
 }  // namespace
 
 Expected<std::unique_ptr<Console>> Console::start(const Client& client,
-                                                  const SocketAddress& address) {
-  if (!is_loopback(address.ip)) {
-    return make_error(ErrorCause::kInvalidArgument,
-                      "{} is not a loopback address; reach the console from another host through "
-                      "an SSH tunnel",
-                      address.to_string());
-  }
-  auto console = std::make_unique<LoopbackConsole>(client);
+                                                  const SocketAddress& address,
+                                                  AccessPolicy policy) {
+  if (policy.token.empty()) policy.token = create_token();
+  HAUL_TRY(validate_policy(policy, address));
+  auto console = std::make_unique<HttpConsole>(client, std::move(policy));
   HAUL_TRY(console->listen(address));
   return console;
 }

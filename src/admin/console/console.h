@@ -1,7 +1,8 @@
-// A web page on loopback that calls one server's admin API with the operator's credentials.
+// A web page that calls one server's admin API with the operator's credentials.
 #pragma once
 
 #include "admin/client/client.h"
+#include "admin/console/request_guard.h"
 #include "base/address.h"
 
 namespace haul::console {
@@ -9,12 +10,13 @@ namespace haul::console {
 // Serves on its own threads until it is destroyed.
 class Console {
  public:
-  // Fails with kInvalidArgument unless `address` is a free loopback address.
+  // Draws a token unless `policy` has one. Fails with kInvalidArgument, as validate_policy() does.
   static Expected<std::unique_ptr<Console>> start(const admin::Client& client,
-                                                  const SocketAddress& address);
+                                                  const SocketAddress& address,
+                                                  AccessPolicy policy);
   virtual ~Console() = default;
 
-  // Contains the token, which is new at each start.
+  // Contains the token.
   [[nodiscard]] virtual std::string get_url() const = 0;
 };
 

@@ -6,11 +6,23 @@
 
 namespace haul::console {
 
-bool is_loopback(const IpAddress& address);
+struct AccessPolicy {
+  // The first component of every path, and not a cookie, which a browser would also send to every
+  // other port of the host.
+  std::string token;
+  // If set, a login proxy adds the token to each path, and names the user in this header.
+  std::string user_header;
+};
 
-// The token is the first component of every path, and not a cookie, which a browser would also
-// send to every other port of the host. Returns the rest of the path, or kPermissionDenied.
-Expected<std::string> authorize_request(const server::HttpRequest& request,
-                                        const std::string& token);
+struct Authorization {
+  std::string path;  // After the token.
+  std::string user;  // Empty without a proxy.
+};
+
+// Fails with kInvalidArgument, also if `address` needs a proxy.
+Expected<> validate_policy(const AccessPolicy& policy, const SocketAddress& address);
+// Fails with kPermissionDenied.
+Expected<Authorization> authorize_request(const server::HttpRequest& request,
+                                          const AccessPolicy& policy);
 
 }  // namespace haul::console

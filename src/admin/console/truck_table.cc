@@ -63,6 +63,12 @@ Json find_problems(const Json& truck, absl::Time now) {
   if (now - read_time(truck, "last_drop_time").value_or(absl::InfinitePast()) < kMaxDropAge) {
     add_problem("warning", "files dropped");
   }
+  // These two need a person. The other causes pass, or have a problem of their own.
+  if (const Json& cause = truck.value("blocked_by", Json());
+      !cause.is_null() && cause != "offline") {
+    add_problem(cause == "paused" || cause == "file_error" ? "warning" : "note",
+                "blocked: " + absl::StrReplaceAll(cause.get<std::string>(), {{"_", " "}}));
+  }
   for (const Json& link : truck.at("links")) {
     if (link.at("quota_state") == "exhausted" || link.at("quota_state") == "reserve") {
       add_problem("warning", link.at("name").get<std::string>() + " quota used up");
@@ -102,6 +108,9 @@ void TruckTable::add_truck(const Json& truck, absl::Time now) {
   if (const Json& version = truck.at("agent_version"); !version.is_null()) {
     search_text += ' ' + version.get<std::string>();
   }
+  const Json labels = truck.value("labels", Json::object());
+  for (const auto& label : labels.items())
+    search_text += fmt::format(" {}={}", label.key(), label.value().get<std::string>());
   double attention = 0;
   for (const Json& problem : row["problems"]) {
     search_text += ' ' + problem["text"].get<std::string>();

@@ -12,7 +12,7 @@ void add_request(JsonWriter& json, const RequestRecord& record) {
   const RequestState state = std::min(record.state, RequestState::kDone);
   json.add_text("id", fmt::format("{:016x}", request.id));
   json.add_text("truck", record.truck);
-  json.add_text("pattern", request.get_pattern());
+  json.add_name(request.get_pattern(), "pattern");
   json.add_time("since", absl::FromUnixNanos(request.since_ns.value_or(0)));
   json.add_time("until", absl::FromUnixNanos(request.get_until_ns().value_or(0)));
   json.add_text("operator", record.operator_name);

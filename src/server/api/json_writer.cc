@@ -63,10 +63,10 @@ void JsonWriter::add_time(std::string_view key, absl::Time time) {
                             : absl::FormatTime("%Y-%m-%dT%H:%M:%E*SZ", time, absl::UTCTimeZone()));
 }
 
-void JsonWriter::add_name(const std::string& name) {
-  add_text("name", name);
+void JsonWriter::add_name(const std::string& name, std::string_view key) {
+  add_text(key, name);
   if (needs_escaping(name) && quote_bytes(name).find("\uFFFD") != std::string::npos) {
-    add_text("name_hex", to_hex(to_bytes(name)));
+    add_text(fmt::format("{}_hex", key), to_hex(to_bytes(name)));
   }
 }
 

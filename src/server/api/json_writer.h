@@ -23,8 +23,8 @@ class JsonWriter {
   void add_unix_time(std::string_view key, std::int64_t seconds) {
     add_time(key, absl::FromUnixSeconds(seconds));
   }
-  // Adds "name", and "name_hex" if it is not valid UTF-8.
-  void add_name(const std::string& name);
+  // Also adds KEY_hex if `name` is not valid UTF-8.
+  void add_name(const std::string& name, std::string_view key = "name");
   void add_texts(std::string_view key, const std::vector<std::string>& texts);
   void add_labels(std::string_view key, const upload::Labels& labels) {
     add_object(key, [&] {

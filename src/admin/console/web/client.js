@@ -10,19 +10,32 @@ export function makeUrl(path, parameters) {
 // The console answers /fleet from memory, and gives up on a silent server after 15 s.
 const FLEET_TIMEOUT_S = 5;
 const SERVER_TIMEOUT_S = 30;
+const CONTENT_TIMEOUT_S = 60;
 
-// Rejects with an Error whose `cause` is that of the admin API, if it has one.
-export async function callApi(path, parameters, method = "GET") {
-  const timeoutSeconds = path === "/fleet" ? FLEET_TIMEOUT_S : SERVER_TIMEOUT_S;
+// Rejects with an Error whose `cause` is that of the admin API, if it has one. Returns `readBody(response)`.
+async function fetchResponse(url, options, timeoutSeconds, readBody) {
   const signal = AbortSignal.timeout(1000 * timeoutSeconds);
   const explainFailure = () => {
     throw new Error(signal.aborted ? `haul console has not answered for ${timeoutSeconds} s, so this page is outdated.`
-      : "haul console is not running. Start it again, and open the URL that it prints.");
+      : "haul console is not running. Start it again, and open the URL that it prints.", {cause: "unavailable"});
   };
-  const response = await fetch(makeUrl(path, parameters), {method, signal}).catch(explainFailure);
-  const body = await response.json().catch(explainFailure);
-  if (!response.ok) throw new Error(body.message, {cause: body.cause});
-  return body;
+  const response = await fetch(url, {...options, signal}).catch(explainFailure);
+  if (response.ok) return readBody(response).catch(explainFailure);
+  // A proxy's error is not JSON.
+  const body = await response.json().catch(
+    () => ({message: `The proxy answers with status ${response.status}. Reload the page.`, cause: "unavailable"}));
+  throw new Error(body.message, {cause: body.cause});
+}
+
+export function callApi(path, parameters, method = "GET") {
+  const timeoutSeconds = path === "/fleet" ? FLEET_TIMEOUT_S : SERVER_TIMEOUT_S;
+  return fetchResponse(makeUrl(path, parameters), {method}, timeoutSeconds, (response) => response.json());
+}
+
+// A browser shows no reason for a failed download or video, so this reads the first byte.
+export function checkContent(url, size) {
+  const headers = size > 0 ? {Range: "bytes=0-0"} : {};
+  return fetchResponse(url, {headers}, CONTENT_TIMEOUT_S, (response) => response.arrayBuffer());
 }
 
 // Calls `load` now and then again after the milliseconds that it returns, until `signal` aborts.

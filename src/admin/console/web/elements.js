@@ -52,6 +52,8 @@ export const createNotice = (text, tone = "critical") => createElement(`p.notice
 
 export const createProblemBadges = (truck) => truck.problems.map(({text, severity}) => createBadge(text, severity));
 
+export const createLabelBadges = ({labels}) => Object.entries(labels).map((pair) => createBadge(pair.join("=")));
+
 export function createTile(label, value, {detail = null, tone = ""} = {}) {
   return createElement(`div.tile.${tone}`, [label, createElement("b", value), detail]);
 }

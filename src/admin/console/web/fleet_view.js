@@ -75,7 +75,8 @@ export function createFleetView(query, {reloadFleet}) {
   }
 
   const search = createElement("input", [], {
-    type: "search", value: state.search, placeholder: "Search name, problem or version", ariaLabel: "Search",
+    type: "search", value: state.search, placeholder: "Search name, label, problem or version",
+    ariaLabel: "Search",
     oninput: () => changeState({search: search.value})});
   const tiles = createElement("div.tiles");
   const pager = createElement("span.muted");

@@ -4,7 +4,7 @@ import {callApi} from "./client.js";
 import {createBadge, createElement, createNotice, createSection, createTable, isPointerOver} from "./elements.js";
 import {formatBytes, formatCount, formatFileCount, formatLabel, formatRecording, formatTime} from "./format.js";
 import {createPanel, createRangeForm, createTextInput} from "./panel.js";
-import {getNameHex, makeLiteralPattern} from "./pattern.js";
+import {describePattern, getNameHex, getPatternHex, makeLiteralPattern, makePatternHex} from "./pattern.js";
 import {createFileFilter} from "./search.js";
 
 const MAX_ENDED_REQUEST_COUNT = 10;
@@ -46,11 +46,12 @@ async function fetchRequests(truck) {
 
 // Calls `handleSavedFiles` whenever the requests have saved more files, and `handleRequests` with every list.
 export function createRequestsSection(truck, handleSavedFiles, handleRequests) {
-  const createCancelButton = ({id}) => Object.assign(
-    panel.createActionButton("Cancel", () => callApi("/v1/request", {truck, id}, "DELETE")), {value: id});
+  const createCancelButton = ({id}) => [
+    panel.createActionButton("Cancel", () => callApi("/v1/request", {truck, id}, "DELETE"), id),
+    panel.createRowError(id)];
   const describeRange = ({since, until}) => (since || until ? `${formatTime(since)} to ${formatTime(until)}` : "any");
   const columns = [
-    {title: "Pattern", kind: "text", render: (request) => request.pattern},
+    {title: "Pattern", kind: "text", render: describePattern},
     {title: "Recorded (UTC)", render: describeRange},
     {title: "Requested (UTC)", render: (request) => `${formatTime(request.creation_time)} by ${request.operator}`},
     {title: "State", render: createRequestBadge},
@@ -58,11 +59,14 @@ export function createRequestsSection(truck, handleSavedFiles, handleRequests) {
     {title: "", kind: "number", render: (request) => isOpen(request) && createCancelButton(request)},
   ];
   let savedCount = null;
-  const panel = createPanel(() => fetchRequests(truck), (requests) => {
+  const panel = createPanel(async () => {
+    const requests = await fetchRequests(truck);
     const count = requests.reduce((sum, request) => sum + request.saved_file_count, 0);
     if (savedCount !== null && count > savedCount) handleSavedFiles();
     savedCount = count;
     handleRequests(requests);
+    return requests;
+  }, (requests) => {
     const ended = requests.filter((request) => !isOpen(request)).slice(0, MAX_ENDED_REQUEST_COUNT);
     return createTable(columns, [...requests.filter(isOpen), ...ended], "No recent request.");
   });
@@ -78,7 +82,7 @@ export function createSpoolSection(truck, handleRequest) {
   let listing = null;
   let fetchTimeMs = 0;
   let orderedVersion = 0;
-  const requestIds = new Map(); // By the bytes of the name, since its text may be ambiguous.
+  const requestsByPattern = new Map(); // By its bytes, since its text may be ambiguous.
 
   const hasPointerOverRows = () => isPointerOver(panel.element.querySelector("tbody"));
 
@@ -92,28 +96,35 @@ export function createSpoolSection(truck, handleRequest) {
     return callApi("/v1/spool", {truck}).then((response) => {
       if (listing && hasPointerOverRows()) return listing;
       response.files.sort((left, right) => Date.parse(right.modification_time) - Date.parse(left.modification_time));
-      if (listing && listing.report_time !== response.report_time) requestIds.clear();
       [listing, fetchTimeMs] = [response, performance.now()];
       return response;
     });
   }
 
-  function createRequestButton(file) {
-    const name = getNameHex(file);
-    if (requestIds.has(name)) return createBadge("requested", "good");
-    return Object.assign(panel.createActionButton("Request", async () => {
-      const {id} = await callApi("/v1/requests", {truck, pattern: makeLiteralPattern(file, listing.files)}, "POST");
-      requestIds.set(name, id);
-      await handleRequest();
-    }), {value: name});
+  // A request that has saved its file counts until the truck sends a list without that file.
+  function isRequested(file) {
+    const patterns = [makePatternHex(file), getNameHex(file)];
+    return patterns.flatMap((pattern) => requestsByPattern.get(pattern) || []).some((request) => isOpen(request)
+      || (request.saved_file_count > 0 && Date.parse(request.creation_time) >= Date.parse(listing.report_time)));
   }
 
-  function forgetFailedRequests(requests) {
-    const failedIds = new Set(
-      requests.filter((request) => !isOpen(request) && request.saved_file_count === 0).map(({id}) => id));
-    for (const [name, id] of requestIds) {
-      if (failedIds.has(id)) requestIds.delete(name);
+  function createRequestButton(file) {
+    if (isRequested(file)) return createBadge("requested", "good");
+    const name = getNameHex(file);
+    return [panel.createActionButton("Request", async () => {
+      await callApi("/v1/requests", {truck, pattern: makeLiteralPattern(file, listing.files)}, "POST");
+      await handleRequest();
+    }, name), panel.createRowError(name)];
+  }
+
+  function showRequests(requests) {
+    requestsByPattern.clear();
+    for (const request of requests.filter(({since, until}) => !since && !until)) {
+      const pattern = getPatternHex(request);
+      requestsByPattern.set(pattern, [...requestsByPattern.get(pattern) || [], request]);
     }
+    panel.clearTemporaryErrors();
+    panel.showContent();
   }
 
   const columns = [
@@ -139,11 +150,11 @@ export function createSpoolSection(truck, handleRequest) {
       createElement("div.toolbar.muted",
         `${files.length} of ${formatFileCount(totalCount)}, as listed at ${formatTime(spool.report_time)} UTC`),
     ];
-  });
+  }, true);
   const search = createTextInput("search", "Search name or time", {oninput: panel.reload});
   const refreshButton = panel.createActionButton("Ask for a new list", async () => {
     ({order_version: orderedVersion} = await callApi("/v1/spool/refresh", {truck}, "POST"));
   });
   const element = createSection("spool", "On the truck", [refreshButton, search], panel.element);
-  return {element, reload: panel.reload, forgetFailedRequests};
+  return {element, reload: panel.reload, showRequests};
 }

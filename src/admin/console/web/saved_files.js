@@ -1,16 +1,19 @@
 // A truck's saved files, with their download and playback.
 
-import {callApi, makeUrl} from "./client.js";
-import {createBadge, createElement, createSection, createTable} from "./elements.js";
+import {callApi, checkContent, makeUrl} from "./client.js";
+import {createBadge, createElement, createLabelBadges, createSection, createTable} from "./elements.js";
 import {formatBytes, formatRecording, formatTime} from "./format.js";
 import {createPanel, createRangeForm, createTextInput} from "./panel.js";
+import {getNameHex} from "./pattern.js";
 
 const PAGE_SIZE = 100;
 // A time range can leave many pages of the API empty.
 const MAX_CALLS_PER_PAGE = 50;
 
+const getNameParameter = (upload) => (upload.name_hex ? {hex: upload.name_hex} : upload.name);
+
 function makeContentUrl(upload) {
-  const name = upload.name_hex ? {hex: upload.name_hex} : upload.name;
+  const name = getNameParameter(upload);
   const partial = upload.complete === false;
   return makeUrl("/content", {truck: upload.truck, name, upload_id: upload.upload_id, partial});
 }
@@ -27,7 +30,11 @@ function playClip(upload) {
     video.load(); // Ends the download.
   };
   error.hidden = true;
-  video.onerror = () => error.removeAttribute("hidden");
+  video.onerror = async () => {
+    error.textContent = await checkContent(makeContentUrl(upload), upload.committed_offset).then(
+      () => "The file is damaged, or this browser lacks its codec. Try the download.", (failure) => failure.message);
+    error.hidden = false;
+  };
   video.src = makeContentUrl(upload);
   dialog.showModal();
 }
@@ -38,18 +45,22 @@ function describeState(upload) {
   return createBadge(upload.export_key ? "exported" : "complete", "good");
 }
 
-const COLUMNS = [
-  {title: "Name", kind: "text", render: (upload) => upload.name},
-  {title: "Recorded (UTC)", render: formatRecording},
-  {title: "Saved (UTC)", render: (upload) => formatTime(upload.completion_time)},
-  {title: "Size", kind: "number", render: ({committed_offset: size}) => size === null ? "-" : formatBytes(size)},
-  {title: "State", render: describeState},
-  {title: "", kind: "number", render: (upload) => [
-    /\.(mov|mp4|webm)$/i.test(upload.name) && createElement("button", "Play", {
-      value: upload.upload_id, onclick: () => playClip(upload)}),
-    createElement("a.button", "Download", {href: makeContentUrl(upload), download: ""}),
-  ]},
-];
+// By the bytes of each name of the page that has several versions: the upload id of its latest.
+async function findLatestIds(uploads, offset, isComplete, {since, until}) {
+  const versionsByName = new Map(uploads.slice(offset, offset + PAGE_SIZE).map((upload) => [getNameHex(upload), []]));
+  for (const upload of uploads) (versionsByName.get(getNameHex(upload)) || []).push(upload);
+  const latestIds = new Map();
+  for (const [name, versions] of versionsByName) {
+    if (versions.length === 1 || !versions.some((upload) => upload.complete)) continue;
+    const hasAllVersions = !since && !until && (isComplete || versions.at(-1) !== uploads.at(-1))
+      && versions.every((upload) => upload.complete !== null);
+    const latest = hasAllVersions
+      ? versions.reduce((left, right) => (right.completion_sequence > left.completion_sequence ? right : left))
+      : await callApi("/v1/upload", {truck: versions[0].truck, name: getNameParameter(versions[0])}).catch(() => ({}));
+    latestIds.set(name, latest.upload_id);
+  }
+  return latestIds;
+}
 
 export function createSavedFilesSection(truck) {
   // A refresh reads at least `minCallCount` pages of the API again, so that it loses no search progress.
@@ -67,7 +78,8 @@ export function createSavedFilesSection(truck) {
       [uploads, cursor] = [uploads.concat(page.uploads), page.next_cursor];
     }
     if (cursor === null && offset >= uploads.length) offset = Math.max(0, uploads.length - PAGE_SIZE);
-    return {filter, offset, uploads, cursor, callCount, minCallCount: 0};
+    const latestIds = await findLatestIds(uploads, offset, cursor === null, filter);
+    return {filter, offset, uploads, cursor, callCount, minCallCount: 0, latestIds};
   }
 
   function showListing(newListing) {
@@ -75,8 +87,34 @@ export function createSavedFilesSection(truck) {
     return panel.reload();
   }
 
+  function createDownloadLink(upload) {
+    const href = makeContentUrl(upload);
+    return [createElement("a.button", "Download", {href, download: "", onclick(event) {
+      event.preventDefault();
+      panel.runAction(event.target, async () => {
+        await checkContent(href, upload.committed_offset);
+        createElement("a", [], {href, download: ""}).click();
+      }, href);
+    }}), panel.createRowError(href)];
+  }
+
+  const isLatest = (upload) => shownListing.latestIds.get(getNameHex(upload)) === upload.upload_id;
+  const columns = [
+    {title: "Name", kind: "text", render: (upload) => upload.name},
+    {title: "Labels", kind: "text", render: createLabelBadges},
+    {title: "Recorded (UTC)", render: formatRecording},
+    {title: "Saved (UTC)", render: (upload) => formatTime(upload.completion_time)},
+    {title: "Size", kind: "number", render: ({committed_offset: size}) => size === null ? "-" : formatBytes(size)},
+    {title: "State", render: (upload) => [describeState(upload), isLatest(upload) && createBadge("latest")]},
+    {title: "", kind: "number", render: (upload) => [
+      /\.(mov|mp4|webm)$/i.test(upload.name) && createElement("button", "Play", {
+        value: upload.upload_id, onclick: () => playClip(upload)}),
+      createDownloadLink(upload),
+    ]},
+  ];
+  let shownListing = null;
   const panel = createPanel(extendListing, (result) => {
-    listing = result;
+    if (shownListing !== result) [listing, shownListing] = [result, result];
     const {offset, uploads, cursor} = result;
     const rows = uploads.slice(offset, offset + PAGE_SIZE);
     // Both keep their position, and count from the last click, so that a double click turns two pages.
@@ -84,7 +122,7 @@ export function createSavedFilesSection(truck) {
       value: step, disabled: !isEnabled,
       onclick: () => showListing({...listing, offset: Math.max(0, listing.offset + step)})});
     const hasNext = cursor !== null || offset + PAGE_SIZE < uploads.length;
-    return [createTable(COLUMNS, rows, cursor === null ? "No saved file matches." : "No match so far; more follow."),
+    return [createTable(columns, rows, cursor === null ? "No saved file matches." : "No match so far; more follow."),
       (offset > 0 || hasNext) && createElement(
         "div.toolbar", [createButton("Previous", -PAGE_SIZE, offset > 0), createButton("Next", rows.length, hasNext)])];
   });

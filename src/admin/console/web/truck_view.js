@@ -2,8 +2,8 @@
 
 import {callApi, startPolling} from "./client.js";
 import {
-  createBadge, createElement, createMeter, createNotice, createProblemBadges, createSection, createTable, createTile,
-  setChildren,
+  createBadge, createElement, createLabelBadges, createMeter, createNotice, createProblemBadges, createSection,
+  createTable, createTile, setChildren,
 } from "./elements.js";
 import {formatAge, formatBytes, formatFileCount, formatLabel, formatTime} from "./format.js";
 import {createPanel} from "./panel.js";
@@ -27,6 +27,8 @@ function listLinkColumns(isConnected) {
     {title: "Kind", render: (link) => link.kind || "–"},
     {title: "Rate", kind: "number", render: (link) => `${(link.bytes_per_second / 125000).toFixed(1)} Mbit/s`},
     {title: "This month", kind: "number", render: (link) => formatBytes(link.month_bytes)},
+    {title: "Last month", kind: "number",
+      render: ({previous_month_bytes: size}) => (size === null ? "–" : formatBytes(size))},
     {title: "Quota", render: describeQuota},
   ];
 }
@@ -76,11 +78,11 @@ export function createTruckView(query, {signal}) {
   const badges = createElement("span");
   const report = createPanel(() => callApi("/truck", {truck: name}), (truck) => {
     const connection = truck.connection_count ? createBadge("connected", "good") : createBadge("offline");
-    setChildren(badges, [connection, createProblemBadges(truck)]);
+    setChildren(badges, [connection, createProblemBadges(truck), createLabelBadges(truck)]);
     return describeReport(truck);
   });
   const savedFiles = createSavedFilesSection(name);
-  const requests = createRequestsSection(name, savedFiles.reload, (list) => spool.forgetFailedRequests(list));
+  const requests = createRequestsSection(name, savedFiles.reload, (list) => spool.showRequests(list));
   const spool = createSpoolSection(name, requests.reload);
   startPolling(() => savedFiles.reload().then(() => SAVED_FILES_POLL_INTERVAL_MS), signal);
   startPolling(() => Promise.all([report.reload(), requests.reload(), spool.reload()]).then(() => POLL_INTERVAL_MS),
