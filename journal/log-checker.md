@@ -28,5 +28,6 @@ had been idle for its settle time (seed 63004690): that generation had ended, an
 | 63001893 | A later generation completed, and the state was lost before the earlier captures were marked as superseded, at its removal. An earlier one then became the latest version | The marks precede the Seal |
 | 64000152, at e4919494 | The agent learned of a new log before the result of an earlier read of the deleted one, and took that for a reused file, which then ranked last | A read counts as evidence only against generations that preceded it |
 | 64000823, at e4919494 | A kill left a header unsynced that gave up the captured bytes. The next start freed them, and a power loss brought back the old header over torn bytes, which were uploaded | A start syncs each capture first |
+| 65000375, at about b205052a | A power loss undid half of the truncation of a saved capture that could not be unlinked, and its zeros were uploaded | Every slot is first marked as erased |
 
 `capture_schedule_test.cc` has a case for each but the first.

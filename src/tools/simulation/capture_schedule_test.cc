@@ -117,37 +117,66 @@ TEST_F(CaptureScheduleTest, OvertakenLogStaysBehindIfTheStateIsLostAtTheNextComp
   expect_latest_size(first_, 3000, "engine.log");
 }
 
-// The process is killed between the header that gives up the bytes and its sync.
-TEST_F(CaptureScheduleTest, ReleasedBytesDoNotReturnTornAfterAKillAndAPowerLoss) {
-  get_agent().kill_process();
-  SimulatedSpool& spool = get_agent().get_spool();
-  const auto captures = make_simulated_captures(spool, /*has_token=*/true);
-  const std::string path = agent::make_capture_path(1);
-  const auto load_capture = [&](const std::string& boot_id) {
-    return agent::CaptureFile::load_file(captures->open_file(path, false).value(), {}, boot_id)
-        .value();
-  };
-  const Buffer content(20'000, 'a');
-  for (int count = 0; count < 50; ++count) {
+// Uses one capture file directly, on a spool without an agent.
+class CaptureFileTest : public testing::Test {
+ protected:
+  CaptureFileTest() {
+    spool_->get_observer() = {.handle_access = [](const InodePtr&) {},
+                              .poll_crash = [this] { return remaining_call_count_-- <= 0; },
+                              .handle_change = [](const std::string&) {}};
+  }
+
+  std::shared_ptr<agent::CaptureFile> create_capture() {
     agent::CaptureHeader header{.id = 1};
-    const auto capture = agent::CaptureFile::create_file({std::shared_ptr<void>(), &spool},
-                                                         *captures, header, "first")
-                             .value();
-    header.stat.size = header.captured_size = content.size();
-    ASSERT_TRUE(capture->write_bytes(0, content) && capture->write_header(header) &&
-                capture->sync());
+    auto capture = agent::CaptureFile::create_file(spool_, *captures_, header, "first").value();
+    header.stat.size = header.captured_size = 20'000;
+    EXPECT_TRUE(capture->write_bytes(0, Buffer(header.captured_size, 'a')) &&
+                capture->write_header(header) && capture->sync());
+    return capture;
+  }
+  std::shared_ptr<agent::CaptureFile> load_capture(const std::string& boot_id) {
+    const auto file = captures_->open_file(agent::make_capture_path(1), /*creates_file=*/false);
+    return agent::CaptureFile::load_file(file.value(), {}, boot_id).value();
+  }
+  void expect_no_torn_byte_after_power_loss() {
+    spool_->lose_power();
+    remaining_call_count_ = kUnlimitedCallCount;
+    const auto capture = load_capture("second");
+    if (!capture) return;
+    Buffer bytes(capture->get_header().captured_size);
+    ASSERT_TRUE(capture->read_bytes(0, bytes));
+    EXPECT_EQ(std::ranges::count(bytes, 'a'), std::ssize(bytes));
+  }
+
+  static constexpr int kUnlimitedCallCount = std::numeric_limits<int>::max();
+
+  SimulatedCluster cluster_{{}};
+  std::shared_ptr<SimulatedSpool> spool_ =
+      std::make_shared<SimulatedSpool>(cluster_.get_world(), /*is_fat=*/false, /*is_watched=*/true);
+  std::shared_ptr<agent::CaptureFileSystem> captures_ =
+      make_simulated_captures(*spool_, /*has_token=*/true);
+  int remaining_call_count_ = kUnlimitedCallCount;  // Until the process dies.
+};
+
+// The process is killed between the header that gives up the bytes and its sync.
+TEST_F(CaptureFileTest, ReleasedBytesDoNotReturnTornAfterAKillAndAPowerLoss) {
+  for (int count = 0; count < 50; ++count) {
+    const auto capture = create_capture();
+    agent::CaptureHeader header = capture->get_header();
     header.captured_size = 0;
     ASSERT_TRUE(capture->write_header(header));
     load_capture("first");
-    spool.lose_power();
-    const auto loaded = load_capture("second");
-    Buffer bytes(loaded->get_header().captured_size);
-    ASSERT_TRUE(loaded->read_bytes(0, bytes));
-    ASSERT_EQ(std::ranges::count(bytes, 'a'), std::ssize(bytes));
-    ASSERT_TRUE(spool.remove_file(path));
+    expect_no_torn_byte_after_power_loss();
   }
-  get_agent().start_process();
-  ASSERT_TRUE(upload_file(file_x_));
+}
+
+TEST_F(CaptureFileTest, ErasedBytesDoNotReturnTornAfterAPowerLoss) {
+  for (int count = 0; count < 200; ++count) {
+    const auto capture = create_capture();
+    remaining_call_count_ = count % 8;
+    std::ignore = capture->erase_content();
+    expect_no_torn_byte_after_power_loss();
+  }
 }
 
 class SlowSpoolTest : public ClusterFixture {

@@ -87,7 +87,7 @@ Expected<std::shared_ptr<CaptureFile>> CaptureFile::load_file(
     std::optional<Slot> slot = payload ? decode_tagged<Slot>(*payload) : std::nullopt;
     if (slot && (!latest || slot->sequence > latest->sequence)) latest = std::move(slot);
   }
-  if (!latest) return nullptr;
+  if (!latest || latest->is_erased) return nullptr;
   // A killed process may not have synced that slot. An older one must not return after a power
   // loss, with bytes that this run has freed.
   if (latest->boot_id == boot_id) std::ignore = file->sync();
@@ -214,6 +214,11 @@ Expected<> CaptureFile::mark_superseded() {
 Expected<> CaptureFile::erase_content() {
   const std::scoped_lock sync_lock(sync_mutex_);
   has_sync_failed_ = true;
+  // A power loss may undo a part of the truncation, so no slot may describe the bytes by then.
+  const std::scoped_lock lock(slot_mutex_);
+  slot_.is_erased = true;
+  for (std::uint64_t count = 0; count < kSlotCount && write_slot() && file_->sync(); ++count)
+    ++slot_.sequence;
   HAUL_TRY(file_->resize(0));
   return file_->sync();
 }

@@ -91,7 +91,7 @@ class CaptureFile {
       const std::shared_ptr<SpoolFileSystem>& spool, CaptureFileSystem& captures,
       const CaptureHeader& header, const std::string& boot_id);
   // After another boot, it keeps only the synced bytes and those of `appends`, which are in order.
-  // Returns null if no header is intact.
+  // Returns null if no header is intact, or after erase_content().
   static Expected<std::shared_ptr<CaptureFile>> load_file(std::shared_ptr<WritableFile> file,
                                                           const std::vector<CaptureAppend>& appends,
                                                           const std::string& boot_id);
@@ -124,8 +124,9 @@ class CaptureFile {
     std::string boot_id;
     bool is_superseded = false;
     CaptureHeader header;
+    bool is_erased = false;
 
-    HAUL_FIELDS(sequence, synced_size, boot_id, is_superseded, header)
+    HAUL_FIELDS(sequence, synced_size, boot_id, is_superseded, header, is_erased)
   };
 
   Expected<> write_slot();
