@@ -77,17 +77,28 @@ void SpoolWriters::change_log() {
     edit_file(kLogPath, 1 + random_.draw_below(8),
               [this](Buffer& content) { append_bytes(content, 1e4); });
   } else if (kind < 0.83) {
-    spool_.move_file(kLogPath, make_rotated_path());
+    const std::string path = make_rotated_path();
+    spool_.move_file(kLogPath, path);
+    schedule_deletion(path);
   } else if (kind < 0.92) {
     const std::string copy_path = make_rotated_path();
     spool_.copy_and_truncate(kLogPath, copy_path);
     // As with an `olddir` outside the spool.
-    if (random_.draw_bool(0.4)) spool_.delete_file(copy_path);
+    random_.draw_bool(0.4) ? spool_.delete_file(copy_path) : schedule_deletion(copy_path);
   } else if (kind < 0.97) {
     edit_file(kLogPath, 1, [this](Buffer& content) { rewrite_bytes(content); });
   } else {
     spool_.delete_file(kLogPath);
   }
+}
+
+// As after logrotate's `compress`, or at the end of its `rotate` count.
+void SpoolWriters::schedule_deletion(const std::string& path) {
+  const TimePoint time = world_.get_time() + draw_log_uniform(random_, 10ms, 10s);
+  if (time >= end_ || !random_.draw_bool(0.3)) return;
+  world_.get_scheduler().call_at(time, [this, path] {
+    if (spool_.get_files().contains(path)) spool_.delete_file(path);
+  });
 }
 
 void SpoolWriters::edit_file(const std::string& path, std::uint64_t count, const Edit& edit) {

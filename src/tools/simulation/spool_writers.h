@@ -21,6 +21,7 @@ class SpoolWriters {
   void interrupt_agent(const InodePtr& inode);
   void change_clip(const std::string& path);
   void change_log();
+  void schedule_deletion(const std::string& path);
   // Opens the file, applies `edit` `count` times with pauses between them, and closes it.
   void edit_file(const std::string& path, std::uint64_t count, const Edit& edit);
   void continue_editing(const InodePtr& inode, std::uint64_t count, const Edit& edit);
