@@ -22,6 +22,18 @@ paths:
         - {name: prefix, in: query, schema: {type: string}, description: Of the name.}
         - $ref: "#/components/parameters/since"
         - $ref: "#/components/parameters/until"
+        - {name: completed_since, in: query, schema: {type: string}, description: "A time, as for since."}
+        - {name: label, in: query, schema: {type: array, items: {type: string}}, description: KEY=VALUE. All must match.}
+        - name: changed_since
+          in: query
+          schema: {type: string}
+          description: >-
+            Lists only the records in the index that have changed since these positions, which are joined with commas
+            and may be empty. Keep a first page's position if every page has one of that server, which its first number names.
+        - name: after_root
+          in: query
+          schema: {type: integer}
+          description: With truck, once its root number has risen. Skips the catalog's entries with a root_number up to this.
         - name: hidden
           in: query
           schema: {type: boolean, default: false}
@@ -46,6 +58,8 @@ paths:
                     items: {type: string}
                     description: Only with hidden, if these servers may hold further versions.
                   time: {type: string, format: date-time, description: "Only with hidden: the cluster's."}
+                  positions: {type: array, items: {type: string}, description: Only with changed_since.}
+                  root_numbers: {type: object, additionalProperties: {type: integer}, description: "Likewise, by truck."}
         default: {$ref: "#/components/responses/Error"}
   /v1/upload:
     parameters:
@@ -623,6 +637,7 @@ components:
         modification_time: {type: [string, "null"], format: date-time, description: "On the truck; for a file that has grown since its upload opened, at least append_time."}
         completion_time: {type: [string, "null"], format: date-time}
         append_time: {type: string, format: date-time, description: When a server stored the last byte of an incomplete version.}
+        root_number: {type: integer, description: "With changed_since or after_root: the first catalog root that has its completion."}
         proven_age_ms: {type: integer, description: "Only in a list with hidden, and unless it is 0."}
     Status:
       type: object

@@ -83,8 +83,9 @@ cheaper than a listing of every key shows a manifest that a wrong clock has hidd
 | Raise the `send`'s ordinal when a hidden version appears | It misses a `send` that has its grant and no record yet |
 | A release number in `Attempt` | Exact, but in every record for ever, and no help for what 0.2.1 has stored |
 
-The skip trusts a reference that a newer peer has supplied. It can miss a hidden entry if two replicas return to old hosts while the third keeps a
-disk that has one entry of that manifest and has missed the commit of another.
+At first the skip also trusted a reference that a peer had supplied since the upgrade. Two replicas on old hosts could then miss an entry of that manifest
+whose commit the third, newer disk had missed. Records that have changed since the first start no longer count. If such disks had already served together
+under 0.2.1, and it was stopped before its own sweep ended, their records still mix the two ages; no stored evidence shows that.
 
 ## The checkpoint (not built)
 

@@ -1,4 +1,5 @@
--- Not implemented. Attempt 1 of a file is only in a catalog segment. It expires, and its name is then forgotten.
+-- The code deletes as decision.m does, and follows the rules for keys and forgotten attempts here.
+-- Attempt 1 of a file is only in a catalog segment. It expires, and its name is then forgotten.
 -- Attempt 2 sends the file again at any time, and may rely on the object. A PUT, a DELETE or a write to the index may be
 -- delayed without limit, and a disk from before the export may return. The index is linearizable (see segment.m).
 const

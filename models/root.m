@@ -1,4 +1,4 @@
--- Not implemented. Two servers write one truck's roots, and may crash at any step. Each root compacts its predecessor and the
+-- Two servers write one truck's roots, and may crash at any step. Each root compacts its predecessor and the
 -- writer's own record into one segment. Garbage collection deletes segments and manifests, and a rebuild reads what remains.
 -- Each record has one manifest. A crashed writer is one that takes no further step; its last PUT may arrive at any time.
 const

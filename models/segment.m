@@ -1,4 +1,4 @@
--- Not implemented. A record leaves the index for a catalog segment, beside a removal or a re-send, a query and an old disk.
+-- A record leaves the index for a catalog segment, beside a removal or a re-send, a query and an old disk.
 -- A record's state is a set of changes that merge in any order: change 1 is the exported version, and change 2 its
 -- tombstone or a later attempt. Root N names the segments 1 to N. root.m has the writers of roots.
 const

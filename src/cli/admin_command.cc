@@ -23,6 +23,9 @@ struct Arguments {
   std::string name_prefix;
   std::optional<std::string> since;
   std::optional<std::string> until;
+  std::optional<std::string> completed_since;
+  std::optional<std::string> cursor_path;
+  std::vector<std::string> list_labels;
   bool should_follow = false;
   bool keep_exported = false;
   bool allow_partial = false;
@@ -102,11 +105,25 @@ Expected<> run_list(admin::Client& client, const Arguments& arguments) {
       .query = {.truck = arguments.truck, .name_prefix = arguments.name_prefix}};
   HAUL_TRY(parse_option("--since", arguments.since, admin::parse_time, request.since));
   HAUL_TRY(parse_option("--until", arguments.until, admin::parse_time, request.until));
+  HAUL_TRY(parse_option("--completed-since", arguments.completed_since, admin::parse_time,
+                        request.completed_since));
   if (arguments.is_on_truck ? !arguments.truck : arguments.should_refresh) {
     return make_error(
         ErrorCause::kInvalidArgument, "{}",
         arguments.is_on_truck ? "--on-truck needs --truck" : "--refresh needs --on-truck");
   }
+  const Expected<upload::Labels> selector = upload::parse_labels(arguments.list_labels);
+  HAUL_TRY(selector);
+  request.query.selector = *selector;
+  if (arguments.is_on_truck &&
+      (arguments.completed_since || arguments.cursor_path || !selector->empty())) {
+    return make_error(
+        ErrorCause::kInvalidArgument,
+        "--on-truck cannot be combined with --completed-since, --cursor-file or --label");
+  }
+  if (arguments.cursor_path)
+    return admin::write_new_completions(client, request, *arguments.cursor_path, arguments.is_json,
+                                        write_output);
   if (arguments.is_on_truck) {
     return admin::write_spool_list(client, request, arguments.should_refresh, arguments.is_json,
                                    write_output);
@@ -182,6 +199,14 @@ void add_commands(Command& root) {
       add_action("list", "List complete and partial uploads", " --truck truck-17", run_list);
   list.add_option("--truck", &arguments->truck, "Only this truck's uploads").set_value_name("NAME");
   add_range_options(list);
+  list.add_option("--completed-since", &arguments->completed_since,
+                  "Only files whose upload was completed at or after this time")
+      .set_value_name("TIME");
+  list.add_option("--cursor-file", &arguments->cursor_path,
+                  "Only completions that no earlier call with this file has listed")
+      .set_value_name("FILE");
+  list.add_option("--label", &arguments->list_labels, "Only files with this label; may be repeated")
+      .set_value_name("KEY=VALUE");
   list.add_option("--on-truck", &arguments->is_on_truck,
                   "List the truck's spool instead, as last reported");
   list.add_option("--refresh", &arguments->should_refresh,

@@ -1,12 +1,16 @@
-// write_upload_list() of report.h. A list may have millions of entries, so RapidJSON reads it.
+// The lists of uploads of report.h. A list may have millions of entries, so RapidJSON reads it.
 #include <rapidjson/document.h>
 #include <rapidjson/writer.h>
 
 #include <absl/strings/escaping.h>
 
+#include <algorithm>
 #include <future>
+#include <set>
 
+#include "admin/client/completion_cursor.h"
 #include "admin/client/report.h"
+#include "base/sha256.h"
 #include "base/text.h"
 
 namespace haul::admin {
@@ -52,10 +56,14 @@ std::string format_upload_row(const Value& upload) {
                          : format_member(upload, "name"));
 }
 
-std::string format_uploads(const Value& uploads, bool is_json) {
+using UploadFilter = std::function<bool(const Value& upload)>;
+
+std::string format_uploads(const Value& uploads, bool is_json,
+                           const UploadFilter& is_selected = nullptr) {
   std::string text;
   rapidjson::StringBuffer line;
   for (const Value& upload : uploads.GetArray()) {
+    if (is_selected && !is_selected(upload)) continue;
     if (is_json) {
       line.Clear();
       rapidjson::Writer writer(line);
@@ -68,33 +76,157 @@ std::string format_uploads(const Value& uploads, bool is_json) {
   return text;
 }
 
-}  // namespace
+std::string format_header(bool is_json) {
+  return is_json ? ""
+                 : fmt::format(kUploadRow, "TRUCK", "STATE", "SIZE", "COMMITTED", "SHA-256",
+                               "UPLOAD ID", "MODIFIED", "NAME");
+}
 
-Expected<> write_upload_list(Client& client, const ListRequest& request, bool is_json,
-                             const OutputWriter& write) {
+// Each page has an array `uploads`. The next one is requested meanwhile.
+Expected<> visit_pages(Client& client, const QueryParameters& first_parameters,
+                       const std::function<Expected<>(const Value& page)>& read_page) {
   const auto request_page = [&](const Value& cursor) {
-    QueryParameters parameters = to_parameters(request);
+    QueryParameters parameters = first_parameters;
     if (cursor.IsString()) parameters.emplace("cursor", get_text(cursor));
     return std::async(std::launch::async, [&client, parameters] {
       return client.send_request("GET", kUploadsPath, parameters);
     });
   };
-  std::string header = is_json ? ""
-                               : fmt::format(kUploadRow, "TRUCK", "STATE", "SIZE", "COMMITTED",
-                                             "SHA-256", "UPLOAD ID", "MODIFIED", "NAME");
   for (auto next_page = request_page({}); next_page.valid();) {
     Expected<std::string> response = next_page.get();
     HAUL_TRY(response);
     rapidjson::Document page;
-    const Value& uploads = get_member(page.ParseInsitu(response->data()), "uploads");
-    if (!uploads.IsArray() || !page.HasMember("next_cursor")) {
+    if (!get_member(page.ParseInsitu(response->data()), "uploads").IsArray() ||
+        !page.HasMember("next_cursor")) {
       return make_error(ErrorCause::kProtocolViolation,
                         "the server's page of uploads is malformed");
     }
     if (page["next_cursor"].IsString()) next_page = request_page(page["next_cursor"]);
-    HAUL_TRY(write(std::exchange(header, {}) + format_uploads(uploads, is_json)));
+    HAUL_TRY(read_page(page));
   }
   return {};
+}
+
+std::uint64_t get_number(const Value& value) { return value.IsUint64() ? value.GetUint64() : 0; }
+
+std::uint64_t hash_completion(const Value& upload) {
+  std::string text;
+  for (const char* name : {"name", "name_hex", "upload_id", "completion_sequence"})
+    text += format_member(upload, name) + '\n';
+  return load_big_endian<std::uint64_t>(compute_sha256(to_bytes(text)).data());
+}
+
+// Lists the index's changes, and then the catalog's new entries of each truck whose root has
+// advanced.
+class CompletionList {
+ public:
+  CompletionList(Client& client, CompletionCursor& cursor, QueryParameters parameters, bool is_json,
+                 const OutputWriter& write)
+      : client_(client),
+        cursor_(cursor),
+        parameters_(std::move(parameters)),
+        is_json_(is_json),
+        write_(write) {}
+
+  Expected<> write_completions() {
+    QueryParameters parameters = parameters_;
+    parameters.emplace("changed_since", cursor_.format_positions());
+    HAUL_TRY(visit_pages(client_, parameters, [this](const Value& page) {
+      read_positions(page);
+      return write_page(page);
+    }));
+    cursor_.advance_positions(positions_.value_or(std::vector<std::string>()));
+    for (const auto& [truck, number] : root_numbers_) {
+      if (number > cursor_.get_root_number(truck)) HAUL_TRY(write_cataloged(truck, number));
+    }
+    return {};
+  }
+
+ private:
+  void read_positions(const Value& page) {
+    std::vector<std::string> positions;
+    if (const Value& texts = get_member(page, "positions"); texts.IsArray()) {
+      for (const Value& text : texts.GetArray()) {
+        if (text.IsString()) positions.push_back(get_text(text));
+      }
+    }
+    if (!positions_) positions_ = positions;
+    std::erase_if(*positions_, [&](const std::string& position) {
+      return std::ranges::count(positions, get_position_server(position), get_position_server) == 0;
+    });
+    if (const Value& numbers = get_member(page, "root_numbers"); numbers.IsObject()) {
+      for (const auto& [truck, number] : numbers.GetObject()) {
+        std::uint64_t& highest = root_numbers_[get_text(truck)];
+        highest = std::max(highest, get_number(number));
+      }
+    }
+  }
+
+  Expected<> write_cataloged(const std::string& truck, std::uint64_t root_number) {
+    QueryParameters parameters = parameters_;
+    parameters.erase("truck");
+    parameters.insert(
+        {{"truck", truck}, {"after_root", std::to_string(cursor_.get_root_number(truck))}});
+    std::vector<std::uint64_t> kept_hashes;
+    HAUL_TRY(visit_pages(client_, parameters, [&](const Value& page) {
+      for (const Value& upload : page["uploads"].GetArray()) {
+        const std::uint64_t number = get_number(get_member(upload, "root_number"));
+        if (get_member(upload, "complete").IsTrue() && (number == 0 || number > root_number))
+          kept_hashes.push_back(hash_completion(upload));
+      }
+      return write_page(page);
+    }));
+    cursor_.advance_root(truck, root_number, std::move(kept_hashes));
+    return {};
+  }
+
+  Expected<> write_page(const Value& page) {
+    const auto is_new = [this](const Value& upload) {
+      const Value& truck = get_member(upload, "truck");
+      return truck.IsString() && get_member(upload, "complete").IsTrue() &&
+             cursor_.add_completion(get_text(truck), hash_completion(upload),
+                                    get_number(get_member(upload, "root_number")));
+    };
+    return write_(std::exchange(header_, {}) + format_uploads(page["uploads"], is_json_, is_new));
+  }
+
+  Client& client_;
+  CompletionCursor& cursor_;
+  const QueryParameters parameters_;
+  const bool is_json_;
+  const OutputWriter& write_;
+  std::string header_ = format_header(is_json_);
+  std::optional<std::vector<std::string>> positions_;  // Empty before the first page.
+  std::map<std::string, std::uint64_t> root_numbers_;
+};
+
+}  // namespace
+
+Expected<> write_upload_list(Client& client, const ListRequest& request, bool is_json,
+                             const OutputWriter& write) {
+  std::string header = format_header(is_json);
+  return visit_pages(client, to_parameters(request), [&](const Value& page) {
+    return write(std::exchange(header, {}) + format_uploads(page["uploads"], is_json));
+  });
+}
+
+Expected<> write_new_completions(Client& client, ListRequest request,
+                                 const std::filesystem::path& cursor_path, bool is_json,
+                                 const OutputWriter& write) {
+  std::set<std::string> selection;
+  for (const auto& [name, value] : to_parameters(request)) {
+    if (name != "limit" && name != "completed_since" && !value.empty())
+      selection.insert(name + "=" + value);
+  }
+  Expected<CompletionCursor> cursor =
+      CompletionCursor::load(cursor_path, fmt::to_string(fmt::join(selection, " ")));
+  HAUL_TRY(cursor);
+  std::optional<std::int64_t>& since_seconds = cursor->completed_since_seconds;
+  if (request.completed_since) since_seconds = absl::ToUnixSeconds(*request.completed_since);
+  if (since_seconds) request.completed_since = absl::FromUnixSeconds(*since_seconds);
+  HAUL_TRY(
+      CompletionList(client, *cursor, to_parameters(request), is_json, write).write_completions());
+  return cursor->save(cursor_path);
 }
 
 }  // namespace haul::admin

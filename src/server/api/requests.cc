@@ -3,8 +3,10 @@
 #include <absl/strings/ascii.h>
 #include <absl/strings/escaping.h>
 #include <absl/strings/numbers.h>
+#include <absl/strings/str_split.h>
 
 #include <algorithm>
+#include <charconv>
 
 #include "base/tagged_codec.h"
 #include "base/time.h"
@@ -61,6 +63,25 @@ Expected<std::uint32_t> parse_limit(std::string_view text) {
                     storage::kMaxPageSize);
 }
 
+Expected<std::vector<catalog::ChangePosition>> parse_positions(std::string_view text) {
+  std::vector<catalog::ChangePosition> positions;
+  const std::vector<std::string> parts = absl::StrSplit(std::string(text), ',', absl::SkipEmpty());
+  for (const std::string& part : parts) {
+    catalog::ChangePosition& position = positions.emplace_back();
+    const char* end = part.data() + part.size();
+    const char* next = part.data();
+    for (std::uint64_t* number :
+         {&position.server_id, &position.incarnation, &position.change_sequence}) {
+      next = std::from_chars(next, end, *number, 16).ptr;
+      if (next != end) ++next;
+    }
+    if (format_position(position) != part)
+      return make_error(ErrorCause::kInvalidArgument, "{:?} is not one of the positions of a page",
+                        part);
+  }
+  return positions;
+}
+
 void read_filter(ParameterReader& reader, catalog::VersionFilter& filter) {
   reader.read_required("truck", filter.truck, parse_text);
   reader.read_required("name", filter.name, parse_text);
@@ -76,13 +97,6 @@ QueryParameters make_filter_parameters(const catalog::VersionFilter& filter) {
 }
 
 }  // namespace
-
-bool ListRequest::is_in_time_range(const catalog::CatalogEntry& entry) const {
-  if (!since && !until) return true;
-  const std::int64_t end_ns = entry.get_recording_end_ns();
-  return end_ns != 0 && overlaps_recording(absl::FromUnixNanos(entry.estimate_recording_start_ns()),
-                                           absl::FromUnixNanos(end_ns));
-}
 
 Expected<> parse_status_request(QueryParameters parameters) {
   return ParameterReader(std::move(parameters)).finish_reading();
@@ -103,7 +117,15 @@ Expected<TrucksRequest> parse_trucks_request(QueryParameters parameters) {
 
 Expected<ListRequest> parse_list_request(QueryParameters parameters) {
   ListRequest request;
+  std::vector<std::string> label_texts;
+  while (const auto parameter = parameters.extract("label"))
+    label_texts.push_back(parameter.mapped());
+  Expected<upload::Labels> selector = upload::parse_labels(label_texts);
+  HAUL_TRY(selector);
+  request.query.selector = std::move(*selector);
   ParameterReader reader(std::move(parameters));
+  reader.read_optional("changed_since", request.query.changed_since, parse_positions);
+  reader.read_optional("after_root", request.query.filter.after_root_number, parse_unsigned);
   reader.read_optional("truck", request.query.truck, parse_text);
   reader.read_optional("prefix", request.query.name_prefix, parse_text);
   std::optional<Cursor> cursor;
@@ -114,7 +136,13 @@ Expected<ListRequest> parse_list_request(QueryParameters parameters) {
   reader.read_optional("hidden", request.query.includes_hidden, parse_flag);
   reader.read_optional("since", request.since, parse_time);
   reader.read_optional("until", request.until, parse_time);
+  reader.read_optional("completed_since", request.completed_since, parse_time);
   HAUL_TRY(reader.finish_reading());
+  catalog::ListFilter& filter = request.query.filter;
+  if (request.since) filter.since_ns = absl::ToUnixNanos(*request.since);
+  if (request.until) filter.until_ns = absl::ToUnixNanos(*request.until);
+  if (request.completed_since)
+    filter.completed_since_seconds = absl::ToUnixSeconds(*request.completed_since);
   return request;
 }
 
@@ -177,9 +205,12 @@ QueryParameters to_parameters(const ListRequest& request) {
   const catalog::ListQuery& query = request.query;
   QueryParameters parameters{{"prefix", query.name_prefix}, {"limit", std::to_string(query.limit)}};
   if (query.truck) parameters.emplace("truck", *query.truck);
+  for (const auto& [key, value] : query.selector) parameters.emplace("label", key + "=" + value);
   if (query.includes_hidden) parameters.emplace("hidden", "true");
   if (query.after) parameters.emplace("cursor", format_cursor(*query.after));
-  for (const auto& [name, time] : {std::pair("since", request.since), {"until", request.until}}) {
+  for (const auto& [name, time] : {std::pair("since", request.since),
+                                   {"until", request.until},
+                                   {"completed_since", request.completed_since}}) {
     if (time) parameters.emplace(name, absl::FormatTime(*time, absl::UTCTimeZone()));
   }
   return parameters;
@@ -215,6 +246,11 @@ QueryParameters to_parameters(const catalog::RemoveQuery& query) {
     if (limit->trusts_dates) parameters.emplace("trust_dates", "true");
   }
   return parameters;
+}
+
+std::string format_position(const catalog::ChangePosition& position) {
+  return fmt::format("{:x}-{:x}-{:x}", position.server_id, position.incarnation,
+                     position.change_sequence);
 }
 
 std::string format_cursor(const upload::VersionKey& key, std::uint64_t page_id) {

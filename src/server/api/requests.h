@@ -27,12 +27,11 @@ struct ListRequest {
   std::optional<absl::Time> since;  // Inclusive.
   std::optional<absl::Time> until;  // Exclusive.
   std::uint64_t page_id = 0;        // From the cursor; see PagePrefetcher.
+  std::optional<absl::Time> completed_since;
 
   [[nodiscard]] bool overlaps_recording(absl::Time start, absl::Time end) const {
     return (!since || end >= *since) && (!until || start < *until);
   }
-  // A version without any time is in no range.
-  [[nodiscard]] bool is_in_time_range(const catalog::CatalogEntry& entry) const;
 };
 
 struct ContentRequest {
@@ -62,6 +61,9 @@ QueryParameters to_parameters(const ContentRequest& request);
 QueryParameters to_parameters(const catalog::RemoveQuery& query);
 
 std::string format_cursor(const upload::VersionKey& key, std::uint64_t page_id = 0);
+// "SERVER-INCARNATION-SEQUENCE", in hexadecimal. The parameter `changed_since` joins them with
+// commas.
+std::string format_position(const catalog::ChangePosition& position);
 // Each fails with kInvalidArgument.
 Expected<upload::VersionKey> parse_cursor(std::string_view text);
 Expected<upload::VersionId> parse_upload_id(std::string_view text);

@@ -1,5 +1,8 @@
 #include "server/api/responses.h"
 
+#include <algorithm>
+#include <iterator>
+
 #include <absl/time/time.h>
 
 #include <nlohmann/json.hpp>
@@ -63,6 +66,7 @@ void add_upload(JsonWriter& json, const catalog::CatalogEntry& entry) {
   json.add_time("modification_time", absl::FromUnixNanos(entry.modification_time_ns));
   json.add_unix_time("completion_time", entry.is_replicated ? entry.completion_unix_seconds : 0);
   if (entry.append_unix_seconds != 0) json.add_unix_time("append_time", entry.append_unix_seconds);
+  if (entry.root_number != 0) json.add_number("root_number", entry.root_number);
   if (entry.proven_age.count() > 0) json.add_number("proven_age_ms", entry.proven_age.count());
 }
 
@@ -229,6 +233,14 @@ server::HttpResponse make_json_response(const UploadPage& page) {
                         page.next ? format_cursor(*page.next, page.next_page_id) : "");
   if (!page.missing_servers.empty()) json.add_texts("missing_servers", page.missing_servers);
   if (page.unix_seconds != 0) json.add_unix_time("time", page.unix_seconds);
+  std::vector<std::string> positions;
+  std::ranges::transform(page.positions, std::back_inserter(positions), format_position);
+  if (!positions.empty()) json.add_texts("positions", positions);
+  if (!page.root_numbers.empty()) {
+    json.add_object("root_numbers", [&] {
+      for (const auto& [truck, number] : page.root_numbers) json.add_number(truck, number);
+    });
+  }
   return json.finish_response();
 }
 

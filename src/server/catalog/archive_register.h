@@ -19,8 +19,9 @@ struct VerificationRound {
   // 0 is the round that a move or an upgrade starts by itself.
   std::uint64_t number = 0;
   RoundState state = RoundState::kRunning;
+  bool accepts_loss = false;  // Catalog segments that are lost leave their roots.
 
-  HAUL_FIELDS(number, state)
+  HAUL_FIELDS(number, state, accepts_loss)
   auto operator<=>(const VerificationRound&) const = default;
 };
 

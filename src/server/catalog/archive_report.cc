@@ -50,7 +50,7 @@ Expected<ArchiveRegister> plan_verification(const std::vector<MemberReport>& mem
                       "the servers' export target is not the cluster's archive; correct it, or run "
                       "`haul archive move` first");
   }
-  next.round = {.number = next.round.number + 1};
+  next.round = {.number = next.round.number + 1, .accepts_loss = accepts_loss};
   next.is_confirmed |= accepts_loss;
   return next;
 }

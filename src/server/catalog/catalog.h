@@ -1,7 +1,10 @@
 // Operator queries on saved uploads, which the coordinator answers from current replicas.
 #pragma once
 
+#include <map>
+
 #include "server/catalog/age_limit.h"
+#include "server/catalog/list_filter.h"
 #include "server/catalog/lock_report.h"
 #include "server/storage/callback.h"
 #include "server/storage/upload_state.h"
@@ -32,8 +35,13 @@ struct CatalogEntry {
   // From find_version(), for an incomplete version: the hash of what read_data() has returned from
   // offset 0. Its replicas can differ, and a read fails where it would change to another content.
   std::shared_ptr<Sha256State> read_state;
+  // From find_version(). It names the objects, also once no replica has the record.
+  std::shared_ptr<const storage::UploadState> found_state;
   // Of an incomplete version: when a server stored its last byte. 0 if unknown.
   std::int64_t append_unix_seconds = 0;
+  // Only with ListQuery::changed_since or ListFilter::after_root_number: the first catalog root
+  // with its completion, or 0.
+  std::uint64_t root_number = 0;
   std::int64_t recording_start_ns = 0;     // As in UploadState.
   std::chrono::milliseconds proven_age{};  // Only with ListQuery::includes_hidden.
   bool is_being_removed = false;           // Its objects may already be deleted. See RemovalIntent.
@@ -81,6 +89,15 @@ struct RemoveResult {
   std::vector<std::string> kept_keys;  // Objects that remain because a tombstone keeps them.
 };
 
+// How far a list has read one server's changes.
+struct ChangePosition {
+  std::uint64_t server_id = 0;
+  std::uint64_t incarnation = 0;
+  std::uint64_t change_sequence = 0;
+
+  bool operator==(const ChangePosition&) const = default;
+};
+
 struct ListQuery {
   std::optional<std::string> truck;
   std::string name_prefix;
@@ -90,6 +107,11 @@ struct ListQuery {
   // may remain. It reads and replicates no bytes, so an offset may never have been committed.
   // It asks every replica. See ListPage::missing_servers.
   bool includes_hidden = false;
+  ListFilter filter;
+  upload::Labels selector;
+  // Lists only the records of the index that have changed on some server since its position, or on
+  // a server without one. ListPage::root_numbers shows where others have left the index.
+  std::optional<std::vector<ChangePosition>> changed_since;
 
   bool operator==(const ListQuery&) const = default;
 };
@@ -101,6 +123,10 @@ struct ListPage {
   // Only with ListQuery::includes_hidden: the servers that may hold further versions.
   std::vector<std::string> missing_servers;
   std::int64_t unix_seconds = 0;  // Likewise: the cluster's time, read after the ages.
+  // These two only with ListQuery::changed_since. A first page's position applies to the next list,
+  // if every page has one of that server.
+  std::vector<ChangePosition> positions;
+  std::map<std::string, std::uint64_t> root_numbers;  // By truck.
 };
 
 // Errors: kNotFound if certainly absent, kDamaged if no copy of committed bytes is intact, and a

@@ -6,6 +6,7 @@
 #include "server/catalog/archive_register.h"
 #include "server/catalog/lock_report.h"
 #include "server/catalog/manifest_cursor.h"
+#include "server/catalog/segment_query.h"
 #include "server/storage/callback.h"
 #include "server/storage/upload_state.h"
 
@@ -85,6 +86,11 @@ class Archive {
   // deletes the objects that no tombstone keeps. Returns the keys of those that one does.
   virtual void delete_objects(upload::VersionKey key,
                               Callback<std::vector<std::string>> callback) = 0;
+  virtual void list_cataloged(SegmentQuery query, Callback<SegmentPage> callback) = 0;
+  // `keys` ascend, and are of the root's truck.
+  virtual void find_cataloged(storage::AgedRoot root, std::vector<upload::VersionKey> keys,
+                              Callback<CatalogedVersions> callback) = 0;
+
   // Only the configured one, if there is one.
   virtual void list_clusters(Callback<std::vector<ArchivedCluster>> callback) = 0;
   // Commits the states of the manifests. Called, again after a failure, when a disk that is empty
@@ -92,6 +98,14 @@ class Archive {
   virtual void restore_index(RestoreScope scope, Callback<> callback) = 0;
   // False while the target may hold this installation's earlier files under another cluster id.
   [[nodiscard]] virtual bool is_identity_verified() const = 0;
+};
+
+// Those of which this server is the first replica.
+struct OwnPartitions {
+  std::uint32_t partition_count = 1;  // Of the cluster.
+  // Ascending. This disk has every state of theirs that was committed before a given time.
+  std::vector<std::uint32_t> merged_partitions;
+  bool has_unmerged_partition = false;
 };
 
 // What the exporter needs from the coordinator.
@@ -123,6 +137,9 @@ class Coordinator {
   // From 0. Empty unless this server is a current replica of `truck`.
   [[nodiscard]] virtual std::optional<std::size_t> get_replica_rank(
       const std::string& truck) const = 0;
+  // Both require a map.
+  [[nodiscard]] virtual std::uint32_t get_partition(const std::string& truck) const = 0;
+  [[nodiscard]] virtual OwnPartitions list_own_partitions(TimePoint time) const = 0;
   // Empty until it is known and durable.
   [[nodiscard]] virtual std::optional<ClusterId> get_cluster_id() const = 0;
   // Identifies this server among a cluster's members, in a key. Empty while it is none of them.

@@ -19,6 +19,7 @@ struct ManifestCursor {
   std::uint64_t number = 0;
 
   HAUL_FIELDS(stream, number)
+  bool operator==(const ManifestCursor&) const = default;
 };
 
 using ManifestCursors = std::map<std::uint64_t, std::uint64_t>;  // The number of each stream.

@@ -96,6 +96,14 @@ std::optional<std::size_t> Node::get_replica_rank(const std::string& truck) cons
   return context.placement->get_partitions()[partition].find_rank(context.self);
 }
 
+std::uint32_t Node::get_partition(const std::string& truck) const {
+  return components_->context.placement->get_partition(truck);
+}
+
+catalog::OwnPartitions Node::list_own_partitions(TimePoint time) const {
+  return components_->catch_up.list_first_partitions(time);
+}
+
 std::optional<ClusterId> Node::get_cluster_id() const {
   return components_->identity.get_durable_id();
 }

@@ -288,7 +288,8 @@ void Node::Components::handle_message(ServerId sender, PeerMessage& message) {
   } else if (auto* sync = std::get_if<SyncRequest>(&body)) {
     replica.handle_request(context.identify_requester(sender, id), std::move(*sync));
   } else if (const auto* list = std::get_if<ListRequest>(&body)) {
-    replica.handle_request(context.identify_requester(sender, id), *list);
+    replica.handle_request(context.identify_requester(sender, id), *list,
+                           metadata.resolve_cursor(list->cursor));
   } else if (const auto* read = std::get_if<ReadRequest>(&body)) {
     replica.handle_request(context.identify_requester(sender, id), *read);
   } else if (const auto* grant = std::get_if<GrantRequest>(&body)) {

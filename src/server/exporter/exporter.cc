@@ -4,8 +4,11 @@
 #include "server/exporter/identity/archive_monitor.h"
 #include "server/exporter/identity/archive_owner.h"
 #include "server/exporter/manifest/index_rebuild.h"
+#include "server/exporter/segment/segment_search.h"
 #include "server/exporter/work/archive_scrub.h"
 #include "server/exporter/work/backlog_scan.h"
+#include "server/exporter/work/catalog_reconciler.h"
+#include "server/exporter/work/checkpoint_pass.h"
 #include "server/exporter/work/content_checker.h"
 #include "server/exporter/work/object_check.h"
 #include "server/exporter/work/object_locks.h"
@@ -25,15 +28,17 @@ class StoreExporter final : public Exporter {
   StoreExporter(const ExportConfig& config, const Environment& environment, TimePoint now)
       : context_(config, environment, now),
         rebuild_(context_),
-        scrub_(context_, manifests_, verification_, now),
+        scrub_(catalog_parts_, verification_, now),
+        checkpoints_(catalog_parts_, now),
         planner_(context_, manifests_, checker_, environment.export_delay) {
     if (context_.event_sender != nullptr) tasks_ = {&event_scan_, &events_};
     if (context_.target) {
-      tasks_.insert(tasks_.end(),
-                    {&monitor_, &rebuild_, &verification_, &scrub_, &export_scan_, &exports_,
-                     &context_.memory, &context_.losses, &manifests_, &*context_.target});
+      tasks_.insert(tasks_.end(), {&monitor_, &rebuild_, &verification_, &scrub_, &checkpoints_,
+                                   &reconciler_, &export_scan_, &exports_, &context_.memory,
+                                   &context_.losses, &manifests_, &*context_.target});
     }
     context_.store.add_observer([this](const storage::UploadRecord& record) {
+      if (context_.target) reconciler_.handle_change(record);
       if (storage::is_reservation_key(record.key)) return;
       context_.jobs.post([this, record] { handle_change(record); });
     });
@@ -61,7 +66,7 @@ class StoreExporter final : public Exporter {
     statistics.export_failure_count = exports_.get_failure_count();
     statistics.export_failure = exports_.get_failure();
     for (const RetryTimer* timer : {&identity_timer_, &monitor_.get_timer(), &rebuild_.get_timer(),
-                                    &verification_.get_timer()}) {
+                                    &verification_.get_timer(), &checkpoints_.get_timer()}) {
       statistics.export_failure_count += timer->total_failure_count;
       if (statistics.export_failure.empty()) statistics.export_failure = timer->failure;
     }
@@ -149,6 +154,19 @@ class StoreExporter final : public Exporter {
                            });
   }
 
+  void list_cataloged(catalog::SegmentQuery query,
+                      Callback<catalog::SegmentPage> callback) override {
+    if (!context_.target) return post_result(callback, make_missing_target_error("of the catalog"));
+    list_segment_entries(segments_, std::move(query), report_as_unavailable(std::move(callback)));
+  }
+
+  void find_cataloged(storage::AgedRoot root, std::vector<upload::VersionKey> keys,
+                      Callback<catalog::CatalogedVersions> callback) override {
+    if (!context_.target) return post_result(callback, make_missing_target_error("of the catalog"));
+    find_segment_entries(segments_, std::move(root), std::move(keys),
+                         report_as_unavailable(std::move(callback)));
+  }
+
   void list_clusters(Callback<std::vector<ArchivedCluster>> callback) override {
     if (const std::optional<ClusterId>& id = context_.config.cluster_id) {
       return post_result(callback,
@@ -181,6 +199,15 @@ class StoreExporter final : public Exporter {
                       "object {} was exported, but this server has no export target", object_key);
   }
 
+  // A missing segment must not read as a missing version.
+  template <typename Value>
+  static Callback<Value> report_as_unavailable(Callback<Value> callback) {
+    return [callback = std::move(callback)](Expected<Value> result) {
+      if (!result) result.error().cause = ErrorCause::kUnavailable;
+      callback(std::move(result));
+    };
+  }
+
   template <typename Value, typename Result>
   void post_result(const Callback<Value>& callback, Result result) {
     context_.jobs.post_result(callback, Expected<Value>(std::move(result)));
@@ -203,8 +230,12 @@ class StoreExporter final : public Exporter {
   ContentChecker checker_{context_};
   IndexRebuild rebuild_;
   ManifestWriter manifests_{context_};
-  ArchiveVerification verification_{context_, manifests_};
+  SegmentCache segments_{context_};
+  const CatalogParts catalog_parts_{context_, manifests_, segments_};
+  ArchiveVerification verification_{catalog_parts_};
   ArchiveScrub scrub_;
+  CheckpointPass checkpoints_;
+  CatalogReconciler reconciler_{catalog_parts_};
   WorkPlanner planner_;
   WorkQueue exports_ = planner_.make_export_queue();
   WorkQueue events_ = planner_.make_event_queue();

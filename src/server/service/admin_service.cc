@@ -166,16 +166,8 @@ Expected<> AdminService::list_trucks(const Exchange& exchange) {
 Expected<> AdminService::list_uploads(const Exchange& exchange) {
   const auto request = admin::parse_list_request(exchange.parameters);
   HAUL_TRY(request);
-  prefetcher_.list_uploads(
-      runtime::read_clock(), request->query, request->page_id,
-      [request = *request, respond = make_json_responder<admin::UploadPage>(exchange.respond)](
-          Expected<admin::UploadPage> page) {
-        if (page) {
-          std::erase_if(page->entries,
-                        [&](const auto& entry) { return !request.is_in_time_range(entry); });
-        }
-        respond(std::move(page));
-      });
+  prefetcher_.list_uploads(runtime::read_clock(), request->query, request->page_id,
+                           make_json_responder<admin::UploadPage>(exchange.respond));
   return {};
 }
 

@@ -203,6 +203,9 @@ void add_storage_metrics(const storage::StorageStatistics& storage, MetricSet& m
     metrics.add("stored_uploads", "Uploads in this server's index.", count, "state", state);
   }
   metrics.add("exported_uploads", "Uploads with an exported copy.", storage.exported_upload_count);
+  metrics.add("cataloged_uploads",
+              "Uploads of this server's trucks in the archive's catalog segments.",
+              storage.cataloged_upload_count);
   metrics.add("archive_lost_uploads", "Uploads whose exported object is missing or altered.",
               storage.export_lost_upload_count);
   metrics.add("damaged_uploads",

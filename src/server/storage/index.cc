@@ -398,6 +398,10 @@ void Index::start_due_merge() {
     if (std::ranges::count(damaged_tables_, tables_[index]) > 0)
       return merge_tables(index, index + 1);
   }
+  const bool is_compaction_due =
+      compaction_sequence_ && !tables_.empty() &&
+      tables_.back()->get_summary().last_sequence >= *compaction_sequence_;
+  if (is_compaction_due) compaction_sequence_.reset();
   std::size_t first_index = tables_.size();
   std::uint64_t newer_entry_count = 0;
   std::uint64_t byte_count = 0;
@@ -406,11 +410,14 @@ void Index::start_due_merge() {
     const std::uint64_t entry_count = table.get_summary().entry_count;
     byte_count += table.get_byte_count();
     if (byte_count > max_merge_bytes_) break;
-    if (newer_entry_count > 0 && entry_count > newer_entry_count * 3 / 2) break;
+    if (!is_compaction_due && newer_entry_count > 0 && entry_count > newer_entry_count * 3 / 2)
+      break;
     newer_entry_count += entry_count;
     --first_index;
   }
-  if (tables_.size() - first_index >= kMergeWidth) return merge_tables(first_index, tables_.size());
+  if (tables_.size() - first_index >= (is_compaction_due ? 1 : kMergeWidth)) {
+    return merge_tables(first_index, tables_.size());
+  }
   const std::size_t index = std::ranges::find(tables_, rewrite_.table) - tables_.begin();
   if (index == tables_.size()) {
     rewrite_ = {};

@@ -48,6 +48,11 @@ class Index {
   void scrub_files(std::function<void(std::uint64_t)> callback);
   // Replaces the journals by a table.
   void request_flush() { is_flush_requested_ = true; }
+  // The same, and then merges the newest tables, as many as one merge may take.
+  void request_compaction() {
+    request_flush();
+    compaction_sequence_ = durable_sequence_;
+  }
   // Replaces `table`, unless a merge does, by one without the entries that `is_dropped` selects in
   // a job. Each of those must have a newer entry in another table.
   void request_rewrite(std::shared_ptr<const IndexTable> table, EntryPredicate is_dropped) {
@@ -173,6 +178,7 @@ class Index {
   std::optional<Error> damage_;
   std::size_t unmergeable_table_count_ = 0;  // The oldest ones, among which damage_ lies.
   bool is_flush_requested_ = false;
+  std::optional<std::uint64_t> compaction_sequence_;  // The tables must reach it first.
   bool is_flushing_ = false;
   TableList merging_tables_;
   TimePoint maintenance_retry_time_ = kNever;

@@ -105,6 +105,12 @@ void IndexPurger::check_table(Batch& batch, TableList::const_iterator table) {
 
 void IndexPurger::finish_batch(const Batch& batch) {
   for (const IndexEntry& marker : batch.markers.entries) parts_.index.erase(marker.key);
+  // It follows the erasure of the markers, whose keys have names too.
+  if (std::ranges::any_of(batch.markers.entries, [](const IndexEntry& marker) {
+        return parse_purge_key(marker.key).empty();
+      })) {
+    parts_.index.call_when_durable([this] { parts_.index.request_compaction(); });
+  }
   last_key_ = batch.markers.last_key;
   batch_.reset();
   is_running_ = last_key_.has_value();

@@ -13,11 +13,11 @@ inline constexpr Duration kMaxProvenAge = 100 * 365 * 24h;
 // Identifies the last save that a state records. An age applies only to states with an equal
 // marker.
 struct AgeMarker {
-  enum class Kind : std::uint8_t { kAbsent, kPrefix, kCompletion, kRemoval };
+  enum class Kind : std::uint8_t { kAbsent, kPrefix, kCompletion, kRemoval, kRoot };
 
   Kind kind = Kind::kAbsent;
   Attempt attempt;         // The highest completion, or else the tombstone.
-  std::uint64_t size = 0;  // Of a prefix.
+  std::uint64_t size = 0;  // Of a prefix, or the number of a root.
 
   bool operator==(const AgeMarker&) const = default;
 };

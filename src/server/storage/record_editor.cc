@@ -219,6 +219,21 @@ void RecordEditor::erase_record(upload::VersionKey key, Callback<> callback) {
   enqueue_edit(std::move(key), true, edit, discard_record(std::move(callback)));
 }
 
+void RecordEditor::drop_record(UploadRecord record, Callback<> callback) {
+  upload::VersionKey key = record.key;
+  auto edit = [this, record = std::move(record)](ActiveUpload& upload) {
+    // The root's journal record precedes this one.
+    HAUL_CHECK(parts_.records.find_root(record.key.truck, /*may_follow=*/false));
+    if (is_unchanged(upload, record) && record.copy.get_stored_size() == 0 &&
+        upload.user_count == 0 && upload.pending_size == 0 &&
+        !upload.stored.is_member(RecordSet::kUnprocessed) && !parts_.index.is_reserve_missing()) {
+      uploads_.write_record(upload, {.record = {.key = record.key}});
+    }
+    return Expected<>();
+  };
+  enqueue_edit(std::move(key), false, std::move(edit), discard_record(std::move(callback)));
+}
+
 void RecordEditor::mark_processed(UploadRecord record, Callback<> callback) {
   upload::VersionKey key = record.key;
   auto edit = [this, record = std::move(record)](ActiveUpload& upload) {

@@ -19,6 +19,7 @@ class RecordEditor {
   void merge_age(upload::VersionKey key, const AgeMarker& marker, Duration age,
                  Callback<UploadRecord> callback);
   void erase_record(upload::VersionKey key, Callback<> callback);
+  void drop_record(UploadRecord record, Callback<> callback);
   void mark_processed(UploadRecord record, Callback<> callback);
   void mark_unprocessed(upload::VersionKey key, Callback<> callback);
 

@@ -61,6 +61,20 @@ class RecordStore {
                          Callback<UploadRecord> callback) = 0;
   // Forgets the version, tombstone included: for a server that is no longer one of its replicas.
   virtual void erase_record(upload::VersionKey key, Callback<> callback) = 0;
+  // Forgets a record that the catalog segments of this disk's root include. Does nothing if it
+  // differs from `record`, has bytes or a writer, or is in kUnprocessed. A compaction follows a
+  // tombstone.
+  virtual void drop_record(UploadRecord record, Callback<> callback) = 0;
+  // Soon rewrites the index files, so that none has a key or a value of a forgotten record.
+  virtual void request_compaction() = 0;
+
+  // The highest one that this disk has stored, or is about to. Read it after the truck's records.
+  [[nodiscard]] virtual std::optional<AgedRoot> find_catalog_root(
+      const std::string& truck) const = 0;
+  // That of the first truck which is not below `first_truck`.
+  [[nodiscard]] virtual std::optional<AgedRoot> find_next_catalog_root(
+      const std::string& first_truck) const = 0;
+
   // Takes the record out of kUnprocessed and kPartial, if it still equals `record`.
   virtual void mark_processed(UploadRecord record, Callback<> callback) = 0;
   virtual void mark_unprocessed(upload::VersionKey key, Callback<> callback) = 0;

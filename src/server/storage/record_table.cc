@@ -14,6 +14,11 @@ bool is_deleted(const StoredRecord& stored) {
 Expected<> RecordTable::load() {
   HAUL_TRY(load_values<StoreTotals>(index_, KeyKind::kTotals,
                                     [&](const std::string&, auto totals) { totals_ = totals; }));
+  HAUL_TRY(load_values<StoredRoot>(index_, KeyKind::kCatalogRoot,
+                                   [&](const std::string& key, auto stored) {
+                                     cataloged_count_ += stored.root.version_count;
+                                     roots_[key.substr(1)] = std::move(stored);
+                                   }));
   return load_values<TruckUsage>(
       index_, KeyKind::kTruckUsage,
       [&](const std::string& key, auto usage) { truck_usages_[key.substr(1)] = usage; });
@@ -100,8 +105,16 @@ void RecordTable::count_change(const StoredRecord& old_value, const StoredRecord
   if (old_value.copy_id != 0 && old_value.copy_id != new_value.copy_id) {
     index_.put(make_key(KeyKind::kGarbage, {old_value.copy_id}), {});
   }
-  if (is_deleted(new_value) && !is_deleted(old_value)) {
-    index_.put(make_purge_key(index_.get_durable_sequence(), make_key(KeyKind::kRecord, key)), {});
+  if (new_value.record.state.catalog_root) store_root(new_value.record);
+  // The removal of a record that has left for a segment marks it, and so does a compaction.
+  const bool is_cataloged = !new_value.is_member(RecordSet::kAll) &&
+                            old_value.record.copy.get_stored_size() == 0 &&
+                            roots_.contains(key.truck);
+  if (is_cataloged ? old_value.record.state.is_removed()
+                   : is_deleted(new_value) && !is_deleted(old_value)) {
+    index_.put(make_purge_key(index_.get_durable_sequence(),
+                              is_cataloged ? "" : make_key(KeyKind::kRecord, key)),
+               {});
     index_.call_when_durable([this] { is_purge_requested_ = true; });
   }
 
@@ -113,6 +126,23 @@ void RecordTable::count_change(const StoredRecord& old_value, const StoredRecord
   usage.count_record(old_value, kSubtract);
   usage.count_record(new_value, kAdd);
   if (usage != old_usage) changed_trucks_.insert(key.truck);
+}
+
+void RecordTable::store_root(const UploadRecord& record) {
+  const CatalogRoot root = record.state.catalog_root.value_or(CatalogRoot());
+  StoredRoot& stored = roots_[record.key.truck];
+  if (root < stored.root || (root == stored.root && record.age_anchor_ns >= stored.age_anchor_ns))
+    return;
+  cataloged_count_ += root.version_count - stored.root.version_count;
+  stored = {root, record.age_anchor_ns};
+  index_.put(make_key(KeyKind::kCatalogRoot, record.key.truck), encode_index_value(stored));
+}
+
+std::optional<AgedRoot> RecordTable::find_root(const std::string& truck, bool may_follow) const {
+  const auto entry = may_follow ? roots_.lower_bound(truck) : roots_.find(truck);
+  if (entry == roots_.end()) return std::nullopt;
+  return AgedRoot{entry->first, entry->second.root,
+                  std::max<std::int64_t>(totals_.uptime_ns - entry->second.age_anchor_ns, 0)};
 }
 
 void RecordTable::write_totals() {

@@ -1,6 +1,7 @@
 // The records in the index, with the sets and totals that change with them.
 #pragma once
 
+#include <absl/container/btree_map.h>
 #include <absl/container/btree_set.h>
 #include <absl/container/flat_hash_map.h>
 
@@ -32,12 +33,15 @@ class RecordTable {
   // True if the index may have entries of KeyKind::kPurge that it lacked at the last call.
   bool take_purge_request() { return std::exchange(is_purge_requested_, false); }
 
+  [[nodiscard]] std::optional<AgedRoot> find_root(const std::string& truck, bool may_follow) const;
+  [[nodiscard]] std::uint64_t get_cataloged_count() const { return cataloged_count_; }
   [[nodiscard]] const StoreTotals& get_totals() const { return totals_; }
   [[nodiscard]] TruckUsage get_truck_usage(const std::string& truck) const;
   [[nodiscard]] const auto& get_truck_usages() const { return truck_usages_; }
   [[nodiscard]] std::size_t get_truck_count() const { return truck_usages_.size(); }
 
  private:
+  void store_root(const UploadRecord& record);
   void find_members(RecordSet set, const IndexPage& index_page, ScanPage page,
                     Callback<ScanPage> callback);
 
@@ -47,6 +51,8 @@ class RecordTable {
   bool is_purge_requested_ = true;
   absl::flat_hash_map<std::string, TruckUsage> truck_usages_;
   absl::btree_set<std::string> changed_trucks_;
+  absl::btree_map<std::string, StoredRoot> roots_;
+  std::uint64_t cataloged_count_ = 0;
 };
 
 }  // namespace haul::storage

@@ -12,13 +12,14 @@ enum class KeyKind : char {
   kUnprocessed = 'u',  // Version key: nothing. This kind and the next two are RecordSets.
   kPartial = 'p',
   kDamaged = 'd',
-  kExtent = 'x',      // Copy id and the offset in the copy at which the extent ends: Extent.
-  kGarbage = 'g',     // Copy id of a dropped copy whose extents still exist: nothing.
-  kPurge = 'e',       // See make_purge_key(): nothing.
-  kSegment = 's',     // Segment number: SegmentUsage.
-  kTruckUsage = 't',  // Truck: TruckUsage.
-  kTotals = 'n',      // Nothing: StoreTotals.
-  kMetadata = 'm',    // A caller's key: its bytes, without an encoding.
+  kExtent = 'x',       // Copy id and the offset in the copy at which the extent ends: Extent.
+  kGarbage = 'g',      // Copy id of a dropped copy whose extents still exist: nothing.
+  kPurge = 'e',        // See make_purge_key(): nothing.
+  kSegment = 's',      // Segment number: SegmentUsage.
+  kTruckUsage = 't',   // Truck: TruckUsage.
+  kCatalogRoot = 'C',  // Truck: StoredRoot.
+  kTotals = 'n',       // Nothing: StoreTotals.
+  kMetadata = 'm',     // A caller's key: its bytes, without an encoding.
 };
 
 inline constexpr std::array kRecordSubsets{RecordSet::kUnprocessed, RecordSet::kPartial,
@@ -75,6 +76,14 @@ struct TruckUsage {
   bool operator==(const TruckUsage&) const = default;
 };
 
+// A copy of the highest root that a record of the truck has had. It outlives that record.
+struct StoredRoot {
+  CatalogRoot root;
+  std::int64_t age_anchor_ns = 0;
+
+  HAUL_FIELDS(root, age_anchor_ns)
+};
+
 struct StoreTotals {
   std::uint64_t last_copy_id = 0;
   std::uint64_t complete_count = 0;
@@ -98,6 +107,7 @@ std::string make_key(KeyKind kind, std::initializer_list<std::uint64_t> numbers)
 std::string make_key(KeyKind kind, const upload::VersionKey& version_key);
 std::optional<upload::VersionKey> parse_version_key(const std::string& key);
 // Marks the earlier values of `record_key` for IndexPurger. `sequence` tells two deletions apart.
+// An empty `record_key` requests a compaction.
 std::string make_purge_key(std::uint64_t sequence, const std::string& record_key);
 // Returns the record key.
 std::string parse_purge_key(const std::string& key);

@@ -11,6 +11,7 @@ struct StorageStatistics {
   std::uint64_t partial_upload_count = 0;
   std::uint64_t exported_upload_count = 0;
   std::uint64_t export_lost_upload_count = 0;  // Every exported object of these is lost.
+  std::uint64_t cataloged_upload_count = 0;    // In catalog segments; the index may have some too.
   std::uint64_t damaged_upload_count = 0;
   std::uint64_t active_upload_count = 0;  // Being written now.
   std::uint64_t stored_bytes = 0;

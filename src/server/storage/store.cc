@@ -100,6 +100,17 @@ class DiskStore final : public Store {
   void erase_record(upload::VersionKey key, Callback<> callback) override {
     editor_.erase_record(std::move(key), std::move(callback));
   }
+  void drop_record(UploadRecord record, Callback<> callback) override {
+    editor_.drop_record(std::move(record), std::move(callback));
+  }
+  void request_compaction() override { index_.request_compaction(); }
+  [[nodiscard]] std::optional<AgedRoot> find_catalog_root(const std::string& truck) const override {
+    return records_.find_root(truck, /*may_follow=*/false);
+  }
+  [[nodiscard]] std::optional<AgedRoot> find_next_catalog_root(
+      const std::string& first_truck) const override {
+    return records_.find_root(first_truck, /*may_follow=*/true);
+  }
   void mark_processed(UploadRecord record, Callback<> callback) override {
     editor_.mark_processed(std::move(record), std::move(callback));
   }
@@ -193,6 +204,7 @@ class DiskStore final : public Store {
     statistics.partial_upload_count = totals.partial_count;
     statistics.exported_upload_count = totals.exported_count;
     statistics.export_lost_upload_count = totals.export_lost_count;
+    statistics.cataloged_upload_count = records_.get_cataloged_count();
     statistics.damaged_upload_count = totals.damaged_count;
     statistics.active_upload_count = writers_.get_writer_count();
     statistics.stored_bytes = totals.stored_bytes;

@@ -170,10 +170,19 @@ Attempt UploadState::find_owner(std::uint64_t size) const {
 
 upload::Ordinal UploadState::get_highest_ordinal() const {
   upload::Ordinal highest = std::max(reserved_ordinal, latest_attempt.ordinal);
+  if (catalog_root) highest = std::max(highest, catalog_root->highest_ordinal);
   for (const Completion& completion : completions) {
     highest = std::max(highest, completion.attempt.ordinal);
   }
   return highest;
+}
+
+upload::Ordinal UploadState::get_lowest_ordinal() const {
+  upload::Ordinal lowest = std::max(reserved_ordinal, latest_attempt.ordinal);
+  if (removed_attempt.is_set()) lowest = std::min(lowest, removed_attempt.ordinal);
+  if (!completions.empty()) lowest = std::min(lowest, completions.front().attempt.ordinal);
+  if (!synced_prefixes.empty()) lowest = std::min(lowest, synced_prefixes.front().attempt.ordinal);
+  return lowest;
 }
 
 const ExportRecord* UploadState::find_object() const {
@@ -272,6 +281,7 @@ UploadState merge_states(const UploadState& left, const UploadState& right) {
     merged.modification_time_ns =
         std::max(merged.modification_time_ns, state->modification_time_ns);
   }
+  merged.catalog_root = std::max(left.catalog_root, right.catalog_root);
   normalize_completions(merged.completions);
   keep_archived_times(merged, left, right);
   keep_saved_modification_time(merged, left, right);

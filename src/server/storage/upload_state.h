@@ -7,6 +7,7 @@
 #include <string>
 #include <vector>
 
+#include "server/storage/catalog_root.h"
 #include "upload/protocol/labels.h"
 #include "upload/protocol/version.h"
 
@@ -194,6 +195,7 @@ struct UploadState {
   Attempt notified_removal;         // The tombstone whose event the webhook has acknowledged.
   PolicyState policy;               // Only under a key for which is_policy_key().
   bool is_start_estimated = false;  // Some attempt did not know recording_start_ns.
+  std::optional<CatalogRoot> catalog_root;  // Only under a key from make_root_key().
 
   [[nodiscard]] bool is_covered(const Attempt& attempt) const { return attempt <= removed_attempt; }
   // A replica acknowledges nothing further for `attempt`, whose truck must start another.
@@ -240,6 +242,8 @@ struct UploadState {
   [[nodiscard]] Attempt find_owner(std::uint64_t size) const;
   // Of everything that was stored or granted, covered or not.
   [[nodiscard]] upload::Ordinal get_highest_ordinal() const;
+  // Of its attempts and its reservation. No root with a lower highest_ordinal has one of them.
+  [[nodiscard]] upload::Ordinal get_lowest_ordinal() const;
   // The verified object of an uncovered attempt with the most bytes, preferably a complete one and
   // a copy. Null if there is none.
   [[nodiscard]] const ExportRecord* find_object() const;
@@ -259,7 +263,8 @@ struct UploadState {
               expected_sha256, modification_time_ns, seal, completions, synced_prefixes, exports,
               reserved_ordinal, archived_attempt, purged_attempt, manifest, fenced_attempt,
               last_append, saved_modification_time_ns, former_holders, recording_start_ns,
-              removal_intent, declared_labels, notified_removal, policy, is_start_estimated)
+              removal_intent, declared_labels, notified_removal, policy, is_start_estimated,
+              catalog_root)
   bool operator==(const UploadState&) const = default;
 };
 
@@ -271,6 +276,10 @@ bool includes_state(const UploadState& state, const UploadState& part);
 // Reservations are records, so catch-up and handoffs copy them. An empty `name` is for epochs.
 inline upload::VersionKey make_reservation_key(std::string truck, std::string name) {
   return {std::move(truck), std::move(name), {}};
+}
+// The record of the truck's epochs also has its CatalogRoot. It precedes the truck's other records.
+inline upload::VersionKey make_root_key(std::string truck) {
+  return make_reservation_key(std::move(truck), "");
 }
 inline bool is_reservation_key(const upload::VersionKey& key) {
   return key.upload_id == upload::VersionId{};

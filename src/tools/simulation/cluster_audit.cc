@@ -206,6 +206,12 @@ class Auditor {
     return std::ranges::all_of(world_.get_files().list_keys(), [&](const upload::VersionKey& key) {
       const history::ListEntry* entry = find_list_entry(key);
       if (entry && !entry->committed_offset) return false;
+      // Only an exported record leaves for a catalog segment.
+      const auto has_record = [&](SyncedState& disk) {
+        return disk.find_record(key).value_or(storage::UploadRecord{}).state.is_live();
+      };
+      if (cluster_.get_shape().catalog_delay && std::ranges::none_of(disks, has_record))
+        return true;
       return !entry || std::ranges::any_of(disks, [&](SyncedState& disk) {
         const storage::UploadState state =
             disk.find_record(key).value_or(storage::UploadRecord{}).state;

@@ -65,6 +65,10 @@ ClusterShape draw_shape(std::uint64_t seed) {
     shape.member_count = draw_choice(random, {9U, 12U});
     shape.zone_count = 3;
   }
+  // Its own stream, so that further draws above do not change it.
+  SeededRandom catalog_random(~seed);
+  if (catalog_random.draw_bool(0.7))
+    shape.catalog_delay = draw_log_uniform(catalog_random, 50ms, 20s);
   return shape;
 }
 
@@ -145,15 +149,17 @@ ClusterRunResult run_shape(const ClusterShape& shape) {
   }
 
   const history::History& history = cluster.get_world().get_history();
-  return {fmt::format("{} servers, {} trucks, has_archive={} evicts={}\n{}{}{} uploads, {} "
-                      "removes, {} checked erasures by age, {} gets, {} lists: {} "
-                      "observations\n",
-                      shape.member_count, shape.truck_count, shape.has_archive, shape.evicts,
-                      timeline.get_log(), cluster.describe_state() + describe_records(cluster),
-                      history.uploads.size(), history.removes.size(),
-                      cluster.get_age_checker().count_checked_erasures(), history.gets.size(),
-                      history.lists.size(), observation_count),
-          observation_count, cluster.get_world().get_violations()};
+  return {
+      fmt::format(
+          "{} servers, {} trucks, has_archive={} evicts={} catalog_delay_s={}\n{}{}{} uploads, {} "
+          "removes, {} checked erasures by age, {} gets, {} lists: {} "
+          "observations\n",
+          shape.member_count, shape.truck_count, shape.has_archive, shape.evicts,
+          to_seconds(shape.catalog_delay.value_or(24h)), timeline.get_log(),
+          cluster.describe_state() + describe_records(cluster), history.uploads.size(),
+          history.removes.size(), cluster.get_age_checker().count_checked_erasures(),
+          history.gets.size(), history.lists.size(), observation_count),
+      observation_count, cluster.get_world().get_violations()};
 }
 
 // The audit expects that nothing changes, so the deletions end first.

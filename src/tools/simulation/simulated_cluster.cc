@@ -112,7 +112,8 @@ SimulatedServerConfig SimulatedCluster::make_server_config(std::size_t index) {
     config.exporter = {.evict = shape_.evicts,
                        .partial_idle_time = shape_.partial_idle_time,
                        .part_bytes = kExportPartSize,
-                       .scrub_interval = shape_.scrub_interval};
+                       .scrub_interval = shape_.scrub_interval,
+                       .catalog_delay = shape_.catalog_delay};
   }
   return config;
 }

@@ -145,6 +145,7 @@ class Context {
   OperationId map_confirmation_id = 0;      // See confirm_map().
   NodeCounters counters;
   TimePoint next_loss_log_time;
+  TimePoint segment_retry_time;  // Until then, no upload waits for the catalog's segments.
 
  private:
   friend class Operation;

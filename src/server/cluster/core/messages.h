@@ -7,6 +7,7 @@
 #include <vector>
 
 #include "base/tagged_codec.h"
+#include "server/catalog/catalog.h"
 #include "server/catalog/coordinator.h"
 #include "server/cluster/core/server_health.h"
 #include "server/cluster/map/placement.h"
@@ -78,8 +79,10 @@ struct WriteOpening {
   bool checks_order = false;
   std::int64_t recording_start_ns = 0;
   upload::Labels labels;
+  bool is_resumed = false;  // The truck knows of a commit.
+
   HAUL_FIELDS(key, ordinal, expected_size, expected_sha256, modification_time_ns, checks_order,
-              recording_start_ns, labels)
+              recording_start_ns, labels, is_resumed)
 };
 
 struct WriteSeal {
@@ -159,9 +162,11 @@ struct CopyStatus {
   // As a current replica, it has seen a quorum read require no more than it stores. Only a handoff
   // uses this instead of required_size.
   bool is_size_dropped = false;
-  std::int64_t age_ns = 0;  // See storage/proven_age.h.
+  std::int64_t age_ns = 0;        // See storage/proven_age.h.
+  std::uint64_t root_number = 0;  // Of the truck's catalog root, read after the record.
+
   HAUL_FIELDS(state, stored_size, required_size, intact_size, damaged_copy_size, is_size_dropped,
-              age_ns)
+              age_ns, root_number)
 };
 
 // Answered once `state` is durable, and the repair has ended or has run for a while.
@@ -311,7 +316,13 @@ struct ListRequest {
   std::string name_prefix;
   std::optional<VersionKey> after;
   std::uint32_t limit = 0;
-  HAUL_FIELDS(truck, name, name_prefix, after, limit)
+  // These two are not sent. See VersionPage::segment_error.
+  catalog::ListFilter filter;
+  bool tolerates_segment_error = false;
+  std::optional<std::vector<catalog::ChangePosition>> changed_since;  // Not sent either.
+  ChangeCursor cursor;                                                // The recipient's part of it.
+
+  HAUL_FIELDS(truck, name, name_prefix, after, limit, cursor)
 };
 
 struct ListedCopy {
@@ -328,8 +339,11 @@ struct ListReply {
   std::vector<KnownIncarnation> incarnations;
   bool is_archive_check_pending = false;  // The archive may have versions that no replica knows.
   bool is_archive_unverified = false;     // See catalog::Archive::is_identity_verified().
+  std::vector<storage::AgedRoot> roots;   // Of the page's trucks, read after the records.
+  ChangeCursor cursor;                    // From before the scan.
+
   HAUL_FIELDS(current_partitions, copies, next, incarnations, is_archive_check_pending,
-              is_archive_unverified)
+              is_archive_unverified, roots, cursor)
 };
 
 struct ReadRequest {

@@ -123,15 +123,20 @@ void RetentionScan::scan_page(const std::string& truck, std::optional<VersionKey
     return state.is_live() && !state.has_pending_intent() ? std::optional(SyncGoal::kState)
                                                           : std::nullopt;
   };
-  list_page(context_, {.truck = truck, .after = std::move(after), .limit = storage::kMaxPageSize},
-            select_goal, [this, finish_page](Expected<VersionPage> page) {
-              if (!page || page->history_error) {
-                pass_->failure = page ? *page->history_error : page.error();
-                return context_.post_event(std::bind_front(finish_page, std::nullopt));
-              }
-              auto callback = std::bind_front(finish_page, page->next);
-              delete_expired_versions(std::move(*page), std::move(callback));
-            });
+  const catalog::ListFilter filter{
+      .min_age =
+          std::ranges::min(pass_->rules.rules, {}, &catalog::RetentionRule::max_age).max_age};
+  list_page(
+      context_,
+      {.truck = truck, .after = std::move(after), .limit = storage::kMaxPageSize, .filter = filter},
+      select_goal, [this, finish_page](Expected<VersionPage> page) {
+        if (!page || page->history_error) {
+          pass_->failure = page ? *page->history_error : page.error();
+          return context_.post_event(std::bind_front(finish_page, std::nullopt));
+        }
+        auto callback = std::bind_front(finish_page, page->next);
+        delete_expired_versions(std::move(*page), std::move(callback));
+      });
 }
 
 // A version with an unfinished attempt needs a fence, and the others share one batch.

@@ -1,6 +1,9 @@
 #include "server/cluster/quorum/list_operation.h"
 
+#include <tuple>
+
 #include "server/cluster/quorum/map_confirmation.h"
+#include "server/cluster/quorum/page_builder.h"
 
 namespace haul::cluster {
 namespace {
@@ -10,32 +13,6 @@ constexpr Duration kPollInterval = 250ms;
 constexpr Duration kPeerCheckTimeout = 2s;
 // ListScope::kEveryServer waits this long for a server that is not silent.
 constexpr Duration kLastServerTimeout = 3s;
-
-// Delivers a page once the write-backs for its versions have ended.
-struct PageBuilder {
-  VersionPage page;
-  Callback<VersionPage> callback;
-  std::size_t pending_count = 1;
-  std::optional<Error> error;
-
-  void set_result(std::size_t index, Expected<CommittedVersion, SyncFailure> result) {
-    ListedVersion& version = page.versions[index];
-    if (result) {
-      version.committed = std::move(*result);
-    } else if (const std::optional<CommittedVersion>& unreplicated = result.error().unreplicated) {
-      version.committed = *unreplicated;
-      version.write_back_failure = result.error().error;
-    } else {
-      error = result.error().error;
-    }
-    finish_version();
-  }
-
-  void finish_version() {
-    if (--pending_count > 0) return;
-    callback(error ? Expected<VersionPage>(make_unexpected(*error)) : std::move(page));
-  }
-};
 
 class ListOperation final : public Operation {
  public:
@@ -132,6 +109,11 @@ class ListOperation final : public Operation {
     request.limit =
         std::min(request_.limit,
                  static_cast<std::uint32_t>(request_.limit * kReplicaCount / servers_.size() + 32));
+    for (const catalog::ChangePosition& position :
+         request_.changed_since.value_or(std::vector<catalog::ChangePosition>())) {
+      if (position.server_id == server)
+        request.cursor = {position.incarnation, position.change_sequence};
+    }
     servers_[server].is_awaited = true;
     context_.send_message(server, get_id(), std::move(request));
   }
@@ -149,8 +131,8 @@ class ListOperation final : public Operation {
 
   [[nodiscard]] bool has_enough_replies() const {
     if (uncovered_count_ > 0) return false;
-    return scope_ == ListScope::kQuorum || context_.now - start_time_ >= kLastServerTimeout ||
-           has_all_replies();
+    return (scope_ == ListScope::kQuorum && !request_.changed_since) ||
+           context_.now - start_time_ >= kLastServerTimeout || has_all_replies();
   }
 
   [[nodiscard]] bool has_all_replies() const {
@@ -264,50 +246,54 @@ class ListOperation final : public Operation {
       std::size_t& index = server.copy_index;
       while (index < reply.copies.size() && reply.copies[index].key < key) ++index;
       const bool is_listed = index < reply.copies.size() && reply.copies[index].key == key;
+      // An unchanged record is not an absent one.
+      if (!is_listed && request_.changed_since) continue;
       quorum.add_reply(rank, standing,
                        is_listed ? std::move(reply.copies[index++].copy) : CopyStatus{});
     }
     return quorum;
   }
 
-  void build_page() {
-    finish();
-    const auto builder = std::make_shared<PageBuilder>();
-    if (scope_ == ListScope::kEveryServer) builder->page.missing_servers = list_missing_servers();
-    builder->page.history_error = find_history_error();
-    collect_current_attempts(builder->page);
-    builder->callback = std::move(callback_);
-    builder->page.versions.reserve(request_.limit);
-    for (const VersionKey& key : collect_keys(builder->page.next)) {
-      const ReadQuorum quorum = build_quorum(key);
-      const UploadState merged = quorum.get_merged_state();
-      const std::optional<SyncGoal> goal = select_goal_(key, merged);
-      if (!goal) continue;
-      const std::size_t index = builder->page.versions.size();
-      builder->page.versions.push_back({key});
-      ++builder->pending_count;
-      if (scope_ == ListScope::kEveryServer && !quorum.is_committed(merged)) {
-        commit_state(context_, key, merged,
-                     [&context = context_, key, goal, builder, index](const Expected<>& result) {
-                       if (!result) {
-                         return builder->set_result(index,
-                                                    make_unexpected(SyncFailure{result.error()}));
-                       }
-                       read_version(context, key, *goal,
-                                    std::bind_front(&PageBuilder::set_result, builder, index));
-                     });
-      } else if (auto version = quorum.find_committed_version(goal != SyncGoal::kState)) {
-        builder->set_result(index, std::move(*version));
-      } else {
-        read_version(context_, key, *goal,
-                     std::bind_front(&PageBuilder::set_result, builder, index));
+  void collect_roots(VersionPage& page) const {
+    for (const auto& [id, server] : servers_) {
+      for (const storage::AgedRoot& root : server.reply.roots) {
+        if (page.next && root.truck > page.next->truck) continue;
+        storage::AgedRoot& highest = page.roots[root.truck];
+        if (std::tie(root.root, root.age_ns) > std::tie(highest.root, highest.age_ns))
+          highest = root;
       }
     }
-    if (is_map_proven()) return builder->finish_version();
-    confirm_map(context_, [builder](const Expected<>& result) {
-      if (!result) builder->error = result.error();
-      builder->finish_version();
-    });
+  }
+
+  void build_page() {
+    finish();
+    IndexedPage indexed;
+    if (scope_ == ListScope::kEveryServer) indexed.page.missing_servers = list_missing_servers();
+    indexed.page.history_error = find_history_error();
+    collect_current_attempts(indexed.page);
+    for (const VersionKey& key : collect_keys(indexed.page.next))
+      indexed.versions.push_back({key, build_quorum(key)});
+    collect_roots(indexed.page);
+    for (const auto& [id, server] : servers_) {
+      if (!request_.changed_since || !server.has_answered || is_stale(id, server.reply) ||
+          server.reply.cursor.incarnation == 0)
+        continue;
+      indexed.page.positions.push_back(
+          {id, server.reply.cursor.incarnation, server.reply.cursor.change_sequence});
+    }
+    complete_page(context_, request_, std::move(indexed), select_goal_, scope_,
+                  [&context = context_, request = request_, select_goal = select_goal_,
+                   scope = scope_, is_proven = is_map_proven(),
+                   callback = std::move(callback_)](Expected<std::optional<VersionPage>> page) {
+                    if (!page) return callback(make_unexpected(page.error()));
+                    std::optional<VersionPage>& result = *page;
+                    if (!result) return list_page(context, request, select_goal, callback, scope);
+                    if (is_proven) return callback(std::move(*result));
+                    confirm_map(context, [callback, complete = std::move(*result)](
+                                             const Expected<>& confirmed) mutable {
+                      callback(confirmed.map([&] { return std::move(complete); }));
+                    });
+                  });
   }
 
   const ListScope scope_;
@@ -329,6 +315,8 @@ void collect_pages(Context& context, const ListRequest& request, const GoalSelec
     if (!page) return callback(make_unexpected(page.error()));
     std::ranges::move(page->versions, std::back_inserter(result.versions));
     if (page->history_error) result.history_error = page->history_error;
+    if (page->segment_error) result.segment_error = page->segment_error;
+    for (auto& [truck, root] : page->roots) result.roots[truck] = std::move(root);
     if (page->current_attempts) {
       if (result.current_attempts) page->current_attempts->merge(*result.current_attempts);
       result.current_attempts = std::move(page->current_attempts);
@@ -404,6 +392,11 @@ void list_page(Context& context, ListRequest request, GoalSelector select_goal,
   };
   if (!awaits_peer_check(context)) return start_listing();
   context.start_operation(std::make_unique<PeerCheckWait>(context, std::move(start_listing)));
+}
+
+void list_all_pages(Context& context, const ListRequest& request, const GoalSelector& select_goal,
+                    Callback<VersionPage> callback) {
+  collect_pages(context, request, select_goal, {}, std::move(callback), ListScope::kQuorum);
 }
 
 void list_versions(Context& context, std::string truck, std::string name,

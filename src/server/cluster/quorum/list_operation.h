@@ -1,5 +1,8 @@
-// Lists versions, tombstones included, from two current replicas of each partition.
+// Lists versions, tombstones included, from two current replicas of each partition and from the
+// catalog's segments.
 #pragma once
+
+#include <map>
 
 #include "server/catalog/catalog.h"
 #include "server/cluster/quorum/sync_operation.h"
@@ -11,6 +14,7 @@ struct ListedVersion {
   CommittedVersion committed;
   // If set, `committed` is on one replica only, and this is why no other has taken it.
   std::optional<Error> write_back_failure;
+  std::uint64_t root_number = 0;  // As in catalog::CatalogEntry.
 };
 
 // As a list with hidden versions shows it, and as the conditions of a removal test it.
@@ -24,6 +28,10 @@ struct VersionPage {
   // Set, with `history_error`, while an archive check is pending: the attempts that trucks have
   // opened since a replica's start. Other hosts may have replaced or removed any other.
   std::optional<std::set<std::pair<VersionKey, upload::Ordinal>>> current_attempts;
+  std::map<std::string, storage::AgedRoot> roots;  // By truck.
+  // Only with ListRequest::tolerates_segment_error. `versions` may then lack what those roots have.
+  std::optional<Error> segment_error;
+  std::vector<catalog::ChangePosition> positions;  // See catalog::ListPage.
 };
 
 // What the caller needs of a version, given the merged states of its replicas. Empty to omit it, so
@@ -39,6 +47,10 @@ enum class ListScope : std::uint8_t {
 // Returns one page. Where the replicas differ, it first writes back.
 void list_page(Context& context, ListRequest request, GoalSelector select_goal,
                Callback<VersionPage> callback, ListScope scope = ListScope::kQuorum);
+
+// Returns all pages as one.
+void list_all_pages(Context& context, const ListRequest& request, const GoalSelector& select_goal,
+                    Callback<VersionPage> callback);
 
 // Returns every selected version of one name, as one page.
 void list_versions(Context& context, std::string truck, std::string name,

@@ -168,6 +168,8 @@ CopyStatus LocalCopies::describe_copy(const UploadRecord& record) const {
   if (const std::uint64_t size = get_copy_or_object_size(record); size > status.intact_size) {
     status.damaged_copy_size = size;
   }
+  if (const auto root = context_.store.find_catalog_root(record.key.truck))
+    status.root_number = root->root.number;
   // Earlier releases dated only the copy.
   UploadState& state = status.state;
   if (state.last_append.size < status.stored_size &&

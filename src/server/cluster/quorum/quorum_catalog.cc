@@ -6,6 +6,7 @@
 #include "server/cluster/quorum/list_operation.h"
 #include "server/cluster/quorum/read_operation.h"
 #include "server/cluster/quorum/removal.h"
+#include "server/cluster/quorum/segment_reads.h"
 #include "server/storage/upgrade_ordinals.h"
 
 namespace haul::cluster {
@@ -21,10 +22,11 @@ std::optional<SyncGoal> require_bytes_if(bool is_selected) {
 std::vector<CatalogEntry> make_entries(const Versions& versions) {
   std::vector<CatalogEntry> entries;
   entries.reserve(versions.size());
-  for (const auto& [key, committed, write_back_failure] : versions) {
+  for (const auto& [key, committed, write_back_failure, root_number] : versions) {
     if (committed.size == 0 && !committed.state.is_complete()) continue;
     entries.push_back(catalog::make_catalog_entry(key, committed.state, committed.size));
     entries.back().is_replicated = !write_back_failure;
+    entries.back().root_number = root_number;
   }
   return entries;
 }
@@ -66,10 +68,21 @@ std::vector<CatalogEntry> make_candidates(const catalog::VersionQuery& query,
 Expected<CatalogEntry> select_replicated_version(const catalog::VersionQuery& query,
                                                  const Versions& versions) {
   Expected<CatalogEntry> entry = select_version(query, make_candidates(query, versions));
-  if (entry && !entry->is_complete()) entry->read_state = std::make_shared<Sha256State>();
-  if (!entry || entry->is_replicated) return entry;
+  HAUL_TRY(entry);
   const auto version = std::ranges::find(versions, entry->key, &ListedVersion::key);
-  return make_unexpected(version->write_back_failure.value_or(Error{}));
+  if (version->write_back_failure) return make_unexpected(*version->write_back_failure);
+  if (!entry->is_complete()) entry->read_state = std::make_shared<Sha256State>();
+  if (entry->is_complete() && !version->committed.state.exports.empty())
+    entry->found_state = std::make_shared<const UploadState>(version->committed.state);
+  return entry;
+}
+
+// No version in the segments can rank above it.
+bool outranks_segments(const catalog::VersionQuery& query, const CatalogEntry& entry,
+                       const VersionPage& page) {
+  const auto root = page.roots.find(entry.key.truck);
+  return root != page.roots.end() && entry.ordinal > root->second.root.highest_ordinal &&
+         (entry.is_complete() || !query.filter.sha256);
 }
 
 Expected<std::vector<catalog::SizedVersion>> extract_states(VersionPage page) {
@@ -80,6 +93,22 @@ Expected<std::vector<catalog::SizedVersion>> extract_states(VersionPage page) {
         {{std::move(version.key), std::move(version.committed.state)}, version.committed.size});
   }
   return states;
+}
+
+// A forgotten version with the same name and content still keeps others from its object's key.
+void add_forgotten_sibling(Context& context, const VersionKey& marker, VersionPage page,
+                           const Callback<std::vector<catalog::SizedVersion>>& callback) {
+  const auto root = page.roots.find(marker.truck);
+  if (root == page.roots.end() || !root->second.root.highest_removed_ordinal.is_assigned())
+    return callback(extract_states(std::move(page)));
+  storage::AgedRoot aged_root = root->second;
+  find_cataloged(context, std::move(aged_root), {marker}, SegmentReader::kQuery,
+                 [marker, callback, page = std::move(page)](
+                     const Expected<catalog::CatalogedVersions>& found) mutable {
+                   if (!found) return callback(make_unexpected(found.error()));
+                   if (found->front()) page.versions.push_back({marker});
+                   callback(extract_states(std::move(page)));
+                 });
 }
 
 // Advances `state` over the bytes. Returns false if their source has another prefix.
@@ -102,19 +131,26 @@ void QuorumCatalog::find_version(catalog::VersionQuery query, Callback<CatalogEn
       return require_bytes_if((query.allow_partial || state.seal || has_tombstone) &&
                               query.filter.matches(catalog::make_catalog_entry(key, state, 0)));
     };
-    list_versions(context_, query.filter.truck, query.filter.name, select_goal,
-                  [query, callback](const Expected<VersionPage>& page) {
-                    if (!page) return callback(make_unexpected(page.error()));
-                    Expected<CatalogEntry> entry = select_replicated_version(query, page->versions);
-                    if (!entry && entry.error().cause == ErrorCause::kNotFound) {
-                      entry.error() = page->history_error.value_or(entry.error());
-                    }
-                    if (entry && page->history_error && page->current_attempts &&
-                        !page->current_attempts->contains({entry->key, entry->ordinal})) {
-                      return callback(make_unexpected(*page->history_error));
-                    }
-                    callback(std::move(entry));
-                  });
+    list_all_pages(context_,
+                   {.truck = query.filter.truck,
+                    .name = query.filter.name,
+                    .limit = storage::kMaxPageSize,
+                    .tolerates_segment_error = true},
+                   select_goal, [query, callback](const Expected<VersionPage>& page) {
+                     if (!page) return callback(make_unexpected(page.error()));
+                     Expected<CatalogEntry> entry =
+                         select_replicated_version(query, page->versions);
+                     if (page->segment_error && !(entry && outranks_segments(query, *entry, *page)))
+                       return callback(make_unexpected(*page->segment_error));
+                     if (!entry && entry.error().cause == ErrorCause::kNotFound) {
+                       entry.error() = page->history_error.value_or(entry.error());
+                     }
+                     if (entry && page->history_error && page->current_attempts &&
+                         !page->current_attempts->contains({entry->key, entry->ordinal})) {
+                       return callback(make_unexpected(*page->history_error));
+                     }
+                     callback(std::move(entry));
+                   });
   });
 }
 
@@ -140,35 +176,50 @@ void QuorumCatalog::read_data(CatalogEntry entry, std::uint64_t offset,
   };
   const ReadPurpose purpose =
       entry.is_seal_compared ? ReadPurpose::kSealComparedQuery : ReadPurpose::kQuery;
-  context_.post_event(
-      [this, purpose, request = std::move(request), trim_data = std::move(trim_data)] {
-        if (!request.seal && !context_.config.is_single) {
-          return read_compared_range(context_, request, trim_data);
-        }
-        read_from_replicas(context_, request, purpose, {}, trim_data);
-      });
+  context_.post_event([this, purpose, state = entry.found_state, request = std::move(request),
+                       trim_data = std::move(trim_data)] {
+    if (!request.seal && !context_.config.is_single) {
+      return read_compared_range(context_, request, trim_data);
+    }
+    read_from_replicas(context_, request, purpose, state ? *state : UploadState(), trim_data);
+  });
 }
 
 void QuorumCatalog::list_uploads(catalog::ListQuery query, Callback<catalog::ListPage> callback) {
   context_.post_event([this, query = std::move(query), callback = std::move(callback)] {
     const bool includes_hidden = query.includes_hidden;
     list_page(
-        context_, {query.truck, std::nullopt, query.name_prefix, query.after, query.limit},
+        context_,
+        {.truck = query.truck,
+         .name_prefix = query.name_prefix,
+         .after = query.after,
+         .limit = query.limit,
+         .filter = query.filter,
+         .changed_since = query.changed_since},
         [includes_hidden](const VersionKey&, const UploadState&) {
           return includes_hidden ? SyncGoal::kState : SyncGoal::kBytes;
         },
-        [this, includes_hidden, callback](const Expected<VersionPage>& page) {
+        [this, includes_hidden, query, callback](const Expected<VersionPage>& page) {
           // A list with hidden versions names those servers instead.
           if (page && !includes_hidden && page->history_error) {
             return callback(make_unexpected(*page->history_error));
           }
           callback(page.map([&](const VersionPage& listed) {
-            return catalog::ListPage{
+            catalog::ListPage result{
                 includes_hidden
                     ? make_entries_with_hidden(listed.versions, context_.archive != nullptr)
                     : make_entries(listed.versions),
                 listed.next, listed.missing_servers,
                 includes_hidden ? estimate_save_unix_seconds(context_) : 0};
+            std::erase_if(result.entries, [&](const CatalogEntry& entry) {
+              return !query.filter.matches_times(entry) ||
+                     !upload::matches_selector(entry.labels, query.selector);
+            });
+            result.positions = listed.positions;
+            for (const auto& [truck, root] : listed.roots) {
+              if (query.changed_since) result.root_numbers[truck] = root.root.number;
+            }
+            return result;
           }));
         },
         includes_hidden ? ListScope::kEveryServer : ListScope::kQuorum);
@@ -210,7 +261,11 @@ void QuorumCatalog::read_versions(VersionKey key, std::optional<Sha256Digest> sh
           (sha256 && catalog::make_catalog_entry(other, state, 0).sha256 == sha256));
     };
     list_versions(context_, key.truck, key.name, select_goal,
-                  [callback](Expected<VersionPage> page) {
+                  [this, key, sha256, callback](Expected<VersionPage> page) {
+                    if (page && sha256)
+                      return add_forgotten_sibling(context_,
+                                                   catalog::make_content_marker(key, *sha256),
+                                                   std::move(*page), callback);
                     callback(std::move(page).and_then(extract_states));
                   });
   });

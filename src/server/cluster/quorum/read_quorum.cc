@@ -108,7 +108,10 @@ std::vector<CommittedVersion> ReadQuorum::list_requirements() const {
     const std::uint64_t size = std::min({std::max(left->required_size, right->required_size),
                                          state.get_known_size(), get_size_limit()});
     const Duration age = find_highest_age(state);
-    versions.push_back({.state = std::move(state), .size = size, .age = age});
+    versions.push_back({.state = std::move(state),
+                        .size = size,
+                        .age = age,
+                        .root_number = std::max(left->root_number, right->root_number)});
   });
   return versions;
 }

@@ -14,6 +14,8 @@ struct CommittedVersion {
   std::uint64_t size = 0;
   std::uint64_t intact_size = 0;  // On both replicas, as far as they know.
   Duration age{};  // The highest that a source has measured for the marker of `state`.
+  // The highest catalog root of a source. Its segments may have more than `state`.
+  std::uint64_t root_number = 0;
 };
 
 using HolderSizes = std::map<ServerId, std::uint64_t>;

@@ -73,7 +73,7 @@ AgeMerger::AgeMerger(Context& context, const CatchUpState& state)
   // Catch-up brings the age of each version that this disk does not have yet.
   const storage::StorageStatistics statistics = context.store.get_statistics();
   is_pass_due_ = statistics.complete_upload_count > 0 || statistics.partial_upload_count > 0 ||
-                 statistics.exported_upload_count > 0;
+                 statistics.cataloged_upload_count > 0;
 }
 
 void AgeMerger::note_pause(Duration duration) { is_pass_due_ |= duration >= kMinPauseDuration; }

@@ -77,6 +77,8 @@ class CatchUp::MergeOperation final : public Operation {
     is_at_end_ = true;
     if (!has_failed_) {
       owner_.peers_.at(peer_).merge_time = start_time_;
+      if (!source_.is_blank && !source_.may_lack_history && !source_.needs_archive_check)
+        owner_.peers_.at(peer_).checked_merge_time = start_time_;
       owner_.metadata_.set_cursor(peer_, {source_.incarnation, source_.change_sequence},
                                   change_count_);
       if (had_fence_ != owner_.state_.has_fence()) return start_next_pass();
@@ -152,6 +154,26 @@ bool CatchUp::has_merged_recently(TimePoint now) const {
     return !entry.second.is_replica ||
            (entry.second.merge_time >= earliest_time && !context_.is_silent(entry.first));
   });
+}
+
+catalog::OwnPartitions CatchUp::list_first_partitions(TimePoint time) const {
+  catalog::OwnPartitions own{context_.placement->get_map().partition_count};
+  const auto is_merged = [&](ServerId server) {
+    const auto peer = peers_.find(server);
+    return peer != peers_.end() && peer->second.checked_merge_time >= time;
+  };
+  for (const PartitionIndex partition : state_.get_own_partitions()) {
+    const ServerList& servers = context_.placement->get_partitions()[partition].servers;
+    if (servers.front() != context_.self) continue;
+    // This disk and one other that is checked have every commit. See models/checkpoint.m.
+    if (state_.is_current(partition) &&
+        (servers.size() == 1 || std::ranges::any_of(servers, is_merged))) {
+      own.merged_partitions.push_back(partition);
+    } else {
+      own.has_unmerged_partition = true;
+    }
+  }
+  return own;
 }
 
 bool CatchUp::is_cursor_merge_due() {

@@ -29,12 +29,16 @@ class CatchUp {
   // no longer ago than anti-entropy takes to reach all of them.
   [[nodiscard]] bool has_merged_recently(TimePoint now) const;
 
+  // As catalog::Coordinator::list_own_partitions().
+  [[nodiscard]] catalog::OwnPartitions list_first_partitions(TimePoint time) const;
+
  private:
   class MergeOperation;
 
   struct Peer {
-    bool is_replica = false;              // Not only departing.
-    std::optional<TimePoint> merge_time;  // When its latest complete pass began.
+    bool is_replica = false;                          // Not only departing.
+    std::optional<TimePoint> merge_time;              // When its latest complete pass began.
+    TimePoint checked_merge_time = TimePoint::min();  // The same, while the peer had its history.
   };
 
   bool is_cursor_merge_due();

@@ -39,6 +39,14 @@ void ChangeFeed::add_page(ServerId recipient, storage::ScanPage page, ChangesRep
     const ReplicaSet& replicas = context_.placement->get_replicas(truck);
     return replicas.contains(recipient) && replicas.is_source(context_.self);
   };
+  // The truck's records may have left for segments since the page with its root. See
+  // models/segment.m.
+  if (reply.after && is_shared(reply.after->truck)) {
+    if (const auto root = context_.store.find_catalog_root(reply.after->truck)) {
+      reply.changes.push_back(
+          {storage::make_root_key(root->truck), {.catalog_root = root->root}, root->age_ns});
+    }
+  }
   const std::string* truck = nullptr;
   bool is_truck_shared = false;
   for (storage::UploadRecord& record : page.records) {

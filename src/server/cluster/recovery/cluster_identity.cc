@@ -80,7 +80,8 @@ void ClusterIdentity::prefer_archive_id() {
 
 bool ClusterIdentity::has_uploads() const {
   const storage::StorageStatistics statistics = context_.store.get_statistics();
-  return statistics.complete_upload_count + statistics.partial_upload_count > 0;
+  return statistics.complete_upload_count + statistics.partial_upload_count > 0 ||
+         context_.store.find_next_catalog_root("");
 }
 
 std::string ClusterIdentity::get_member_tag() const {

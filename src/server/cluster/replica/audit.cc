@@ -1,5 +1,6 @@
 #include "server/cluster/replica/audit.h"
 
+#include "server/cluster/quorum/list_operation.h"
 #include "server/cluster/quorum/sync_operation.h"
 
 namespace haul::cluster {
@@ -8,6 +9,27 @@ namespace {
 constexpr std::uint32_t kPageSize = 256;
 // After a failed read, or a copy that could not be deleted yet.
 constexpr Duration kRescanDelay = 30s;
+
+// The replicas may have dropped the record.
+void read_version_with_segments(Context& context, const VersionKey& key,
+                                const SyncCallback& callback) {
+  read_version(context, key, SyncGoal::kBytes,
+               [&context, key, callback](Expected<CommittedVersion, SyncFailure> version) {
+                 if (!version || version->root_number == 0 || storage::is_reservation_key(key))
+                   return callback(std::move(version));
+                 const auto select_goal = [key](const VersionKey& other, const UploadState&) {
+                   return other == key ? std::optional(SyncGoal::kBytes) : std::nullopt;
+                 };
+                 list_versions(
+                     context, key.truck, key.name, select_goal,
+                     [callback, indexed = std::move(*version)](const Expected<VersionPage>& page) {
+                       if (!page) return callback(make_unexpected(SyncFailure{page.error()}));
+                       const bool is_listed =
+                           !page->versions.empty() && !page->versions.front().write_back_failure;
+                       callback(is_listed ? page->versions.front().committed : indexed);
+                     });
+               });
+}
 
 }  // namespace
 
@@ -159,7 +181,7 @@ void Audit::release_copy(const storage::UploadRecord& record) {
           result ? erase_record(record.key) : offer_copy(record);
         }));
   };
-  read_version(context_, record.key, SyncGoal::kBytes, std::move(handle_version));
+  read_version_with_segments(context_, record.key, std::move(handle_version));
 }
 
 void Audit::offer_copy(const storage::UploadRecord& record) {

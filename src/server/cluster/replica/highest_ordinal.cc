@@ -1,7 +1,26 @@
 #include "server/cluster/replica/highest_ordinal.h"
 
+#include "server/cluster/quorum/segment_reads.h"
+#include "upload/protocol/report_stamp.h"
+
 namespace haul::cluster {
 namespace {
+
+// While the segments cannot be read, the root's highest ordinal stands for theirs.
+void read_segments(Context& context, const catalog::SegmentQuery& query, upload::Ordinal highest,
+                   const Callback<upload::Ordinal>& callback) {
+  if (highest >= query.root.root.highest_ordinal) return callback(highest);
+  list_cataloged(
+      context, query, SegmentReader::kUpload,
+      [=, &context, next_query = query](const Expected<catalog::SegmentPage>& page) mutable {
+        if (!page) return callback(next_query.root.root.highest_ordinal);
+        for (const catalog::CatalogedVersion& version : page->versions)
+          highest = std::max(highest, version.state.get_highest_ordinal());
+        if (!page->is_truncated) return callback(highest);
+        next_query.after = page->versions.back().key;
+        read_segments(context, next_query, highest, callback);
+      });
+}
 
 void read_page(Context& context, const storage::ScanQuery& query, upload::Ordinal highest,
                Callback<upload::Ordinal> callback) {
@@ -22,7 +41,14 @@ void read_page(Context& context, const storage::ScanQuery& query, upload::Ordina
 
 void find_highest_ordinal(Context& context, const VersionKey& key,
                           Callback<upload::Ordinal> callback) {
-  read_page(context, {.truck = key.truck, .name = key.name}, {}, std::move(callback));
+  read_page(
+      context, {.truck = key.truck, .name = key.name}, {},
+      [&context, key, callback = std::move(callback)](const Expected<upload::Ordinal>& highest) {
+        const std::optional<storage::AgedRoot> root = context.store.find_catalog_root(key.truck);
+        if (!highest || !root || key.name == upload::kSessionName) return callback(highest);
+        read_segments(context, {.root = *root, .name = key.name, .includes_reservations = true},
+                      *highest, callback);
+      });
 }
 
 }  // namespace haul::cluster

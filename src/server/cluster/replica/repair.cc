@@ -19,6 +19,12 @@ constexpr std::uint32_t kPersistentErrorRetryCount = 12;
 constexpr std::uint32_t kSlowSourceRetryCount = 6;
 constexpr Duration kMaxRateBurst = 100ms;
 
+// Each checkpoint writes an unrepairable version to a new manifest.
+bool differs_only_in_manifest(storage::UploadRecord left, const storage::UploadRecord& right) {
+  left.state.manifest = right.state.manifest;
+  return left == right;
+}
+
 }  // namespace
 
 void RepairQueue::request_repair(const VersionKey& key, Priority priority, std::uint64_t size,
@@ -49,7 +55,7 @@ void RepairQueue::handle_record(const storage::UploadRecord& record) {
   if (copies_.needs_repair(record)) {
     if (position != repairs_.end()) {
       position->second.has_new_request = true;
-    } else if (concluded && concluded.mapped() == record) {
+    } else if (concluded && differs_only_in_manifest(concluded.mapped(), record)) {
       concluded_records_.emplace(record.key, record);
     } else {
       request_repair(record.key, Priority::kDelayed);

@@ -1,5 +1,6 @@
 #include "server/cluster/replica/replica_service.h"
 
+#include "server/cluster/quorum/segment_reads.h"
 #include "server/storage/upload_table.h"
 
 namespace haul::cluster {
@@ -45,7 +46,21 @@ void ReplicaService::handle_request(const Requester& requester, SyncRequest requ
     repairs_.request_repair(sync->key, RepairQueue::Priority::kUrgent, size,
                             std::bind_front(&ReplicaService::answer_sync, this, sync));
   };
-  copies_.merge_state(request.key, std::move(request.state), std::move(handle_merge));
+  if (!request.state.has_pending_intent())
+    return copies_.merge_state(request.key, std::move(request.state), std::move(handle_merge));
+  // The reply must show every earlier promise, also of a record that has left for a segment.
+  find_cataloged_version(
+      context_, request.key, SegmentReader::kQuery,
+      [this, sync, state = std::move(request.state),
+       handle_merge](const Expected<std::optional<catalog::CatalogedVersion>>& found) {
+        if (!found)
+          return context_.send_reply(sync->requester,
+                                     SyncReply{.failure = Failure::from_error(found.error())});
+        const catalog::CatalogedVersion cataloged = found->value_or(catalog::CatalogedVersion());
+        const UploadState merged = merge_states(cataloged.state, state);
+        copies_.merge_state(sync->key, merged, handle_merge,
+                            catalog::merge_ages(cataloged, state, {}, merged));
+      });
 }
 
 void ReplicaService::report_repair_progress() {
@@ -77,16 +92,35 @@ void ReplicaService::send_sync_reply(const PendingSync& sync, const Expected<Upl
   context_.send_reply(sync.requester, std::move(reply));
 }
 
-void ReplicaService::handle_request(const Requester& requester, const ListRequest& request) {
+// Each other truck with a root has a record in the page, since that of its root is its first.
+void ReplicaService::add_roots(const std::optional<std::string>& first_truck,
+                               const std::vector<UploadRecord>& records, ListReply& reply) const {
+  const std::string* previous_truck = nullptr;
+  const auto add_root = [&](const std::string& truck) {
+    if (previous_truck != nullptr && *previous_truck == truck) return;
+    previous_truck = &truck;
+    if (auto root = context_.store.find_catalog_root(truck))
+      reply.roots.push_back(std::move(*root));
+  };
+  if (first_truck) add_root(*first_truck);
+  for (const UploadRecord& record : records) add_root(record.key.truck);
+}
+
+void ReplicaService::handle_request(const Requester& requester, const ListRequest& request,
+                                    std::uint64_t changed_after) {
   ListReply reply{.is_archive_check_pending = context_.recovery.is_check_pending(),
                   .is_archive_unverified =
                       context_.archive != nullptr && !context_.archive->is_identity_verified()};
+  reply.cursor = {context_.incarnation, context_.store.get_change_sequence()};
   for (const PartitionIndex partition :
        request.truck ? std::vector{context_.placement->get_partition(*request.truck)}
                      : catch_up_state_.get_own_partitions()) {
     if (catch_up_state_.is_current(partition)) reply.current_partitions.push_back(partition);
   }
   auto send_page = [this, requester, name_prefix = request.name_prefix,
+                    first_truck = request.truck   ? request.truck
+                                  : request.after ? std::optional(request.after->truck)
+                                                  : std::nullopt,
                     lists_policy = request.truck == storage::kPolicyTruck,
                     reply = std::move(reply)](Expected<storage::ScanPage> page) mutable {
     if (!page) return context_.send_reply(requester, ListReply{});
@@ -101,6 +135,7 @@ void ReplicaService::handle_request(const Requester& requester, const ListReques
                                 context_.recovery.find_unchecked_ordinal(record.key)});
       }
     }
+    add_roots(first_truck, page->records, reply);
     reply.next = std::move(page->next);
     reply.incarnations = context_.list_incarnations();
     context_.send_reply(requester, std::move(reply));
@@ -110,6 +145,7 @@ void ReplicaService::handle_request(const Requester& requester, const ListReques
        .name = request.truck ? request.name : std::nullopt,
        .name_prefix = request.truck && !request.name ? request.name_prefix : "",
        .after = request.after,
+       .changed_after = changed_after,
        .limit = std::clamp<std::uint32_t>(request.limit, 1, storage::kMaxPageSize)},
       context_.defer_callback(std::move(send_page)));
 }

@@ -16,7 +16,9 @@ class ReplicaService {
       : context_(context), catch_up_state_(catch_up_state), copies_(copies), repairs_(repairs) {}
 
   void handle_request(const Requester& requester, SyncRequest request);
-  void handle_request(const Requester& requester, const ListRequest& request);
+  // `changed_after` is what request.cursor means for this disk.
+  void handle_request(const Requester& requester, const ListRequest& request,
+                      std::uint64_t changed_after);
   void handle_request(const Requester& requester, const ReadRequest& request);
   // Call it a few times a second.
   void report_repair_progress();
@@ -30,6 +32,8 @@ class ReplicaService {
     bool is_answered = false;
   };
 
+  void add_roots(const std::optional<std::string>& first_truck,
+                 const std::vector<storage::UploadRecord>& records, ListReply& reply) const;
   void answer_sync(const std::shared_ptr<PendingSync>& sync, const Expected<>& result);
   void send_sync_reply(const PendingSync& sync, const Expected<storage::UploadRecord>& record,
                        const Expected<>& result);

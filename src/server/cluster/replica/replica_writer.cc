@@ -4,6 +4,7 @@
 #include "server/cluster/replica/highest_ordinal.h"
 
 #include "base/prefetch.h"
+#include "server/cluster/quorum/segment_reads.h"
 #include "server/storage/upload_table.h"
 #include "upload/protocol/recording.h"
 
@@ -68,12 +69,16 @@ std::optional<storage::DeclaredLabels> declare_labels(const WriteOpening& openin
   return storage::DeclaredLabels{{opening.ordinal}, opening.labels};
 }
 
+// As that of a `send`, which is the same each time.
+bool has_derived_id(const VersionKey& key, const UploadState& attempt_state) {
+  return attempt_state.expected_sha256 &&
+         key.upload_id == upload::derive_upload_id(
+                              {attempt_state.expected_size, *attempt_state.expected_sha256});
+}
+
 // A stream declares no modification time, and has a random id.
 bool is_file(const VersionKey& key, const UploadState& attempt_state) {
-  return attempt_state.modification_time_ns != 0 ||
-         (attempt_state.expected_sha256 &&
-          key.upload_id == upload::derive_upload_id(
-                               {attempt_state.expected_size, *attempt_state.expected_sha256}));
+  return attempt_state.modification_time_ns != 0 || has_derived_id(key, attempt_state);
 }
 
 bool would_drop_event(const UploadState& state, const storage::Attempt& attempt) {
@@ -108,6 +113,7 @@ ReplicaWriter::ReplicaWriter(Services& services, ServerId entry_server, Operatio
                          opening.recording_start_ns, opening.modification_time_ns),
                      .declared_labels = declare_labels(opening)},
       checks_order_(opening.checks_order),
+      is_resumed_(opening.is_resumed),
       record_{opening.key} {
   attempt_state_.is_start_estimated =
       attempt_state_.recording_start_ns != opening.recording_start_ns;
@@ -116,16 +122,56 @@ ReplicaWriter::ReplicaWriter(Services& services, ServerId entry_server, Operatio
 void ReplicaWriter::load_record() {
   context_.store.find_record(get_key(), bind_callback([this](const Expected<UploadRecord>& record) {
                                // The observer may have supplied a newer record meanwhile.
-                               if (is_loaded_) return;
-                               if (record) return handle_record(*record);
-                               status_.request_number = early_requests_.back().request_number;
-                               refuse_writes(record.error());
+                               if (is_loaded_ || catalog_check_ != Step::kIdle) return;
+                               record ? handle_record(*record) : fail_opening(record.error());
                              }));
+}
+
+void ReplicaWriter::fail_opening(const Error& error) {
+  status_.request_number = early_requests_.back().request_number;
+  refuse_writes(error);
+}
+
+// Without the segments the truck only sends its bytes again, unless a tombstone covers the attempt.
+bool ReplicaWriter::check_catalog() {
+  if (catalog_check_ != Step::kIdle) return catalog_check_ == Step::kSucceeded;
+  const std::optional<storage::AgedRoot> root = context_.store.find_catalog_root(get_key().truck);
+  const upload::Ordinal ordinal = attempt_state_.latest_attempt.ordinal;
+  if (!root) return true;
+  const bool may_be_cataloged =
+      record_.state == UploadState()
+          ? is_resumed_ || has_derived_id(get_key(), attempt_state_)
+          : record_.state.get_lowest_ordinal() <= root->root.highest_ordinal;
+  if (!may_be_cataloged && ordinal > root->root.highest_ordinal) return true;
+  catalog_check_ = Step::kRunning;
+  const auto end_check = [this](const Expected<>& result) {
+    catalog_check_ = result ? Step::kSucceeded : Step::kFailed;
+    result ? handle_record(UploadRecord(record_)) : fail_opening(result.error());
+  };
+  const auto merge_version = [this, end_check,
+                              may_be_removed = ordinal <= root->root.highest_removed_ordinal](
+                                 const Expected<std::optional<catalog::CatalogedVersion>>& found) {
+    if (!found && may_be_removed) return end_check(make_unexpected(found.error()));
+    const catalog::CatalogedVersion cataloged =
+        found.value_or(std::nullopt).value_or(catalog::CatalogedVersion());
+    if (includes_state(record_.state, cataloged.state)) return end_check({});
+    context_.store.merge_state(
+        get_key(), cataloged.state,
+        bind_callback([this, end_check](const Expected<UploadRecord>& record) {
+          if (record && !includes_state(record_.state, record->state)) record_ = *record;
+          end_check(record.map([](const UploadRecord&) {}));
+        }));
+    context_.store.merge_age(get_key(), storage::get_age_marker(cataloged.state), cataloged.age,
+                             [](const auto&) {});
+  };
+  find_cataloged_version(context_, get_key(), SegmentReader::kUpload, bind_callback(merge_version));
+  return false;
 }
 
 void ReplicaWriter::handle_record(const UploadRecord& record) {
   prefetch_object(*this);
   record_ = record;
+  if (!is_loaded_ && !check_catalog()) return;
   if (!std::exchange(is_loaded_, true)) start_attempt();
   if (sealing_ == Step::kFailed && !status_.refusal) sealing_ = Step::kIdle;
   advance_attempt();

@@ -43,6 +43,9 @@ class ReplicaWriter : public std::enable_shared_from_this<ReplicaWriter> {
   template <typename Handler>
   auto bind_callback(Handler handler);
 
+  // Returns false while the record waits for what the catalog's segments have of it.
+  bool check_catalog();
+  void fail_opening(const Error& error);
   void start_attempt();
   void find_outranking_epoch();
   void apply_request(WriteRequest& request);
@@ -71,6 +74,8 @@ class ReplicaWriter : public std::enable_shared_from_this<ReplicaWriter> {
   const PartitionIndex partition_;
   UploadState attempt_state_;
   const bool checks_order_;
+  const bool is_resumed_;
+  Step catalog_check_ = Step::kIdle;
 
   storage::UploadRecord record_;
   bool is_loaded_ = false;

@@ -48,6 +48,14 @@ class TestArchive final : public catalog::Archive {
   }
   void delete_objects(upload::VersionKey key,
                       storage::Callback<std::vector<std::string>> callback) override;
+  void list_cataloged(catalog::SegmentQuery /*query*/,
+                      storage::Callback<catalog::SegmentPage> callback) override {
+    callback(make_error(ErrorCause::kUnavailable, "this archive has no segments"));
+  }
+  void find_cataloged(storage::AgedRoot /*root*/, std::vector<upload::VersionKey> /*keys*/,
+                      storage::Callback<catalog::CatalogedVersions> callback) override {
+    callback(make_error(ErrorCause::kUnavailable, "this archive has no segments"));
+  }
   void list_clusters(storage::Callback<std::vector<catalog::ArchivedCluster>> callback) override;
   void restore_index(catalog::RestoreScope scope, storage::Callback<> callback) override;
   [[nodiscard]] bool is_identity_verified() const override { return true; }

@@ -98,6 +98,9 @@ struct ExportConfig {
   Duration scrub_interval = 7 * 24h;
   std::uint64_t scrub_objects_per_second = 40;            // Manifests included.
   std::uint64_t scrub_bytes_per_second = 20 * kMebibyte;  // Where a check reads the object.
+  // The proven age at which an evicted record may leave the index for a catalog segment.
+  std::optional<Duration> catalog_delay;
+
   // Restores the records of all exported uploads from the target at every start. Off because it
   // reads all manifests, which a server without an index does by itself. Turn it on after restoring
   // old backups on all replicas of a truck; see journal/archive-replica.md.

@@ -28,6 +28,10 @@ struct KeyLayout {
   [[nodiscard]] std::string get_root() const;
   [[nodiscard]] std::string get_manifest_prefix() const;
   [[nodiscard]] std::string get_stream_prefix() const;
+  // It follows the streams. An earlier release takes its objects for damaged manifests, and stops.
+  [[nodiscard]] std::string get_checkpoint_prefix() const;
+  // Of the truck's roots and segments.
+  [[nodiscard]] std::string make_catalog_prefix(const std::string& truck) const;
   [[nodiscard]] std::string get_member_prefix() const;
   [[nodiscard]] std::string get_mount_token_prefix() const;
   // See superseded_versions.h.

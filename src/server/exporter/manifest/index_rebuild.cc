@@ -3,12 +3,15 @@
 #include <algorithm>
 #include <memory>
 
+#include "server/exporter/core/concurrent_steps.h"
 #include "server/exporter/manifest/manifest.h"
 
 namespace haul::exporter {
 
 using catalog::kTimeKeyedStream;
 using catalog::RestoreScope;
+
+constexpr std::size_t kMaxRootCommitCount = 256;
 
 IndexRebuild::IndexRebuild(Context& context)
     : context_(context), trusts_upgrade_cursor_(!context.target || check_upgrade_cursor(context)) {
@@ -23,6 +26,7 @@ IndexRebuild::IndexRebuild(Context& context)
     const storage::StorageStatistics statistics = context.store.get_statistics();
     context.archive.set_rebuilding(
         statistics.complete_upload_count + statistics.partial_upload_count == 0 &&
+        !context.store.find_next_catalog_root("") &&
         context.coordinator.get_manifest_cursors().empty() && !has_upgrade_cursor(context.store));
   }
 }
@@ -89,23 +93,75 @@ void IndexRebuild::run_step() {
     // The whole time-keyed stream may take hours.
     if (pass_->reads_old_time_keys) context_.archive.set_index_phase(IndexPhase::kStalled);
   }
-  if (pass_->stage == Stage::kReferences) return scan_references();
+  if (pass_->are_checkpoints_due) return restore_checkpoints();
+  if (pass_->stage == Stage::kReferences || pass_->stage == Stage::kChangedReferences)
+    return scan_references();
   if (!pass_->listed_keys.empty()) return restore_keys(pass_->listed_keys);
   std::erase_if(pass_->listings, std::mem_fn(&ManifestListing::is_finished));
   pass_->listings.empty() ? start_next_stage() : list_pages();
 }
 
+void IndexRebuild::restore_checkpoints() {
+  read_checkpoints(context_, pass_->checkpoints,
+                   context_.defer_callback([this](Expected<Checkpoints> checkpoints) {
+                     if (!checkpoints) return handle_failure(checkpoints.error());
+                     for (const auto& [key, checkpoint] : *checkpoints) {
+                       if (checkpoint) continue;
+                       return handle_failure(
+                           {ErrorCause::kDamaged,
+                            fmt::format("checkpoint {} is damaged; restore it, or delete it to "
+                                        "accept that the index may lack its trucks' history",
+                                        key)});
+                     }
+                     restore_roots(std::move(*checkpoints));
+                   }));
+}
+
+void IndexRebuild::restore_roots(Checkpoints checkpoints) {
+  Checkpoints added = checkpoints;
+  std::erase_if(added,
+                [this](const auto& entry) { return pass_->checkpoints.contains(entry.first); });
+  const auto roots = std::make_shared<std::vector<TruckRoot>>();
+  for (auto& [truck, root] : merge_roots(added)) roots->push_back({truck, std::move(root)});
+  const auto restore_root = [this, roots](std::size_t index, const Callback<>& callback) {
+    const auto& [truck, root] = (*roots)[index];
+    context_.coordinator.restore_state(
+        storage::make_root_key(truck), {.catalog_root = root},
+        [callback](const Expected<catalog::RestoreOutcome>& outcome) {
+          callback(outcome.map([](auto) {}));
+        });
+  };
+  const auto handle_result = [this,
+                              checkpoints = std::move(checkpoints)](const Expected<>& result) {
+    if (!result) return handle_failure(result.error());
+    timer_.time = TimePoint{};
+    pass_->checkpoints = checkpoints;
+    pass_->are_checkpoints_due = false;
+    const catalog::ManifestCursors horizon = compute_horizon(checkpoints);
+    raise_cursors(pass_->start_cursors, horizon);
+    raise_cursors(pass_->end_cursors, horizon);
+  };
+  run_steps(roots->size(), kMaxRootCommitCount, restore_root,
+            context_.defer_callback(handle_result));
+}
+
 void IndexRebuild::scan_references() {
-  const auto handle_page = [this](const Expected<storage::ScanPage>& page) {
+  const bool is_first_scan = pass_->stage == Stage::kReferences;
+  const auto handle_page = [this, is_first_scan](const Expected<storage::ScanPage>& page) {
     if (!page) return handle_failure(page.error());
     for (const storage::UploadRecord& record : page->records) {
-      if (record.state.manifest) pass_->referenced_manifests.add_reference(*record.state.manifest);
+      if (!record.state.manifest) continue;
+      ReferencedManifests& manifests = pass_->referenced_manifests;
+      is_first_scan ? manifests.add_reference(*record.state.manifest)
+                    : manifests.remove_reference(*record.state.manifest);
     }
     pass_->scanned_key = page->next;
-    if (!page->next) pass_->stage = Stage::kStreams;
+    if (!page->next) pass_->stage = is_first_scan ? Stage::kChangedReferences : Stage::kStreams;
     timer_.time = TimePoint{};
   };
-  context_.store.scan_records({.after = pass_->scanned_key}, context_.defer_callback(handle_page));
+  context_.store.scan_records(
+      {.after = pass_->scanned_key, .changed_after = is_first_scan ? 0 : upgrade_sequence_},
+      context_.defer_callback(handle_page));
 }
 
 void IndexRebuild::list_pages() {
@@ -168,6 +224,9 @@ void IndexRebuild::start_next_stage() {
              layout.is_owner) {
     pass_->stage = Stage::kFormat1;
     pass_->listings = {ManifestListing::plan_format1_listing()};
+  } else if (pass_->stage < Stage::kLateCheckpoints) {
+    pass_->stage = Stage::kLateCheckpoints;
+    pass_->are_checkpoints_due = true;
   } else {
     pass_->stage = Stage::kDamaged;
     finish_pass();
@@ -191,7 +250,8 @@ void IndexRebuild::finish_pass() {
   const Expected<>& external_check = context_.archive.get_external_check();
   const KeyLayout& layout = context_.archive.get_layout();
   if (context_.config.rebuild_index && pass_->scope == RestoreScope::kAll &&
-      pass_->manifest_count == 0 && (!external_check || !layout.is_owner)) {
+      pass_->manifest_count == 0 && pass_->checkpoints.empty() &&
+      (!external_check || !layout.is_owner)) {
     requested_scope_ = RestoreScope::kAll;
     if (!external_check) return handle_failure(external_check.error());
     return handle_failure({ErrorCause::kWrongCluster,

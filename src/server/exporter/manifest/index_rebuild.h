@@ -7,6 +7,7 @@
 #include "server/exporter/manifest/manifest_listing.h"
 #include "server/exporter/manifest/manifest_restore.h"
 #include "server/exporter/manifest/upgrade_cursor.h"
+#include "server/exporter/segment/checkpoint.h"
 
 namespace haul::exporter {
 
@@ -25,9 +26,11 @@ class IndexRebuild final : public Task {
  private:
   enum class Stage : std::uint8_t {
     kCompareFormat1,
-    kReferences,  // Scans the index for the time-keyed manifests that need no read.
+    kReferences,         // Scans the index for the time-keyed manifests that need no read.
+    kChangedReferences,  // A newer disk of a peer may have supplied these.
     kStreams,
     kFormat1,  // Last, since only the other manifests know the undelivered events.
+    kLateCheckpoints,
     kDamaged,
   };
 
@@ -46,11 +49,17 @@ class IndexRebuild final : public Task {
     std::vector<std::string> listed_keys;  // Until they are restored.
     std::uint64_t manifest_count = 0;
     RestoreProgress progress;
+    // They are read before the manifests, to skip some, and after them, since a checkpoint may
+    // have deleted unread ones meanwhile. See models/checkpoint.m.
+    Checkpoints checkpoints;
+    bool are_checkpoints_due = true;
   };
 
   void request_pass(catalog::RestoreScope scope);
   [[nodiscard]] Pass plan_pass(catalog::RestoreScope scope) const;
   void run_step();
+  void restore_checkpoints();
+  void restore_roots(Checkpoints checkpoints);
   void scan_references();
   void list_pages();
   void restore_keys(std::vector<std::string> keys);
@@ -61,6 +70,7 @@ class IndexRebuild final : public Task {
 
   Context& context_;
   const bool trusts_upgrade_cursor_;
+  const std::uint64_t upgrade_sequence_ = load_upgrade_sequence(context_);
   RetryTimer timer_;
   std::optional<Pass> pass_;
   std::optional<catalog::RestoreScope> requested_scope_;  // Of the pass that replaces `pass_`.

@@ -93,7 +93,7 @@ class ManifestRestore final : public Operation<> {
       }
       std::ranges::move(*versions, std::back_inserter(versions_));
     } else if (versions.error().cause == ErrorCause::kNotFound) {
-      spdlog::warn("manifest {} was deleted during the rebuild", key);
+      spdlog::debug("manifest {} was deleted after its listing, as after a checkpoint", key);
     } else if (may_skip_manifest(key, versions.error().cause)) {
       spdlog::debug("manifest {} is skipped: {}", key, versions.error().message);
     } else if (versions.error().cause == ErrorCause::kDamaged) {

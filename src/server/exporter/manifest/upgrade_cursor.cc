@@ -16,6 +16,7 @@ constexpr const char* kLastManifestKey = "export_last_manifest";
 constexpr const char* kMedianManifestKey = "export_median_manifest";
 constexpr const char* kUnverifiedUpgradeKey = "export_unverified_upgrade";
 constexpr const char* kReadNumberKey = "export_upgrade_position";
+constexpr const char* kUpgradeSequenceKey = "export_upgrade_sequence";
 // Members of those releases wrote no manifest this far below a time that another one had stored.
 constexpr std::uint64_t kMaxSkewMilliseconds = 60'000;
 
@@ -55,9 +56,23 @@ void store_read_number(Context& context, std::uint64_t number) {
       [](const Expected<>&) {});
 }
 
+// Its put precedes every change of a record.
+std::uint64_t load_upgrade_sequence(Context& context) {
+  if (!has_upgrade_cursor(context.store)) return 0;
+  const Buffer stored = context.store.get_metadata(kUpgradeSequenceKey);
+  if (!stored.empty()) return decode<std::uint64_t>(stored).value_or(0);
+  const std::uint64_t sequence = context.store.get_change_sequence();
+  context.store.put_metadata(kUpgradeSequenceKey, encode(sequence), [](const Expected<>&) {});
+  return sequence;
+}
+
 void ReferencedManifests::add_reference(const storage::ManifestReference& reference) {
   if (reference.stream == catalog::kTimeKeyedStream)
     hashes_.insert(load_big_endian<std::uint64_t>(reference.sha256.data()));
+}
+
+void ReferencedManifests::remove_reference(const storage::ManifestReference& reference) {
+  hashes_.erase(load_big_endian<std::uint64_t>(reference.sha256.data()));
 }
 
 bool ReferencedManifests::contains(const std::string& manifest_key) const {

@@ -28,10 +28,15 @@ void store_read_number(Context& context, std::uint64_t number);
 // records may come from disks of different ages.
 bool check_upgrade_cursor(Context& context);
 
-// The manifests that this disk's records name. They precede the disk, whatever their times.
+// The store's change sequence at its first start after the upgrade. Call it at the start.
+std::uint64_t load_upgrade_sequence(Context& context);
+
+// The manifests that this disk's records named before the upgrade. They precede the disk, whatever
+// their times.
 class ReferencedManifests {
  public:
   void add_reference(const storage::ManifestReference& reference);
+  void remove_reference(const storage::ManifestReference& reference);
   [[nodiscard]] bool contains(const std::string& manifest_key) const;
 
  private:

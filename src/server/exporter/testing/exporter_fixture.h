@@ -30,6 +30,10 @@ class ScriptedCoordinator final : public catalog::Coordinator {
   [[nodiscard]] std::optional<std::size_t> get_replica_rank(const std::string&) const override {
     return rank;
   }
+  [[nodiscard]] std::uint32_t get_partition(const std::string&) const override { return 0; }
+  [[nodiscard]] catalog::OwnPartitions list_own_partitions(TimePoint) const override {
+    return rank == 0U ? catalog::OwnPartitions{.merged_partitions = {0}} : catalog::OwnPartitions();
+  }
   [[nodiscard]] std::optional<catalog::ClusterId> get_cluster_id() const override {
     return is_id_known ? std::optional(id) : std::nullopt;
   }

@@ -22,17 +22,17 @@ constexpr std::size_t kMaxFailedKeyCount = 32;
 
 }  // namespace
 
-ArchiveScrub::ArchiveScrub(Context& context, ManifestWriter& manifests,
-                           const ArchiveVerification& verification, TimePoint now)
-    : context_(context),
-      manifests_(manifests),
+ArchiveScrub::ArchiveScrub(const CatalogParts& parts, const ArchiveVerification& verification,
+                           TimePoint now)
+    : parts_(parts),
+      context_(parts.context),
       verification_(verification),
-      progress_(decode_tagged<Progress>(Bytes(context.store.get_metadata(kProgressKey)))
+      progress_(decode_tagged<Progress>(Bytes(context_.store.get_metadata(kProgressKey)))
                     .value_or(Progress())) {
   if (progress_.last_pass_unix_seconds == 0) return;
   const std::int64_t age_seconds =
-      context.store.get_unix_seconds() - progress_.last_pass_unix_seconds;
-  const Duration interval = context.config.scrub_interval;
+      context_.store.get_unix_seconds() - progress_.last_pass_unix_seconds;
+  const Duration interval = context_.config.scrub_interval;
   step_time_ = now + interval - std::clamp<std::int64_t>(age_seconds, 0, interval / 1s) * 1s;
 }
 
@@ -73,7 +73,7 @@ void ArchiveScrub::process(TimePoint now) {
     } else if (page_->records.empty()) {
       finish_page(now);
     } else {
-      scrub_record(page_->records.back(), now);
+      scrub_record(page_->records.back(), progress_.source, now);
       page_->records.pop_back();
     }
   }
@@ -92,7 +92,8 @@ void ArchiveScrub::retry_record(TimePoint now) {
       key, context_.defer_callback([this, key](const Expected<storage::UploadRecord>& record) {
         --running_count_;
         if (!record) return record_failure(key, record.error());
-        scrub_record(*record, context_.jobs.get_time());
+        for (const Source source : {Source::kIndex, Source::kNewTombstones})
+          scrub_record(*record, source, context_.jobs.get_time());
       }));
 }
 
@@ -104,29 +105,55 @@ void ArchiveScrub::record_failure(const upload::VersionKey& key, const Error& er
   if (error.is_temporary()) step_time_ = std::max(step_time_, retry_time_);
   std::vector<upload::VersionKey>& keys = progress_.failed_keys;
   if (keys.size() < kMaxFailedKeyCount && std::ranges::count(keys, key) == 0) keys.push_back(key);
+  // The next pass repeats the purges that cannot be retried.
+  if (keys.size() == kMaxFailedKeyCount) progress_.next_purged_sequence = progress_.purged_sequence;
 }
 
 void ArchiveScrub::read_page() {
   progress_.last_pass_unix_seconds = 0;
   ++running_count_;
-  context_.store.scan_records({.after = progress_.after, .limit = kScrubPageSize},
-                              context_.defer_callback([this](Expected<storage::ScanPage> page) {
-                                handle_page(std::move(page));
-                              }));
+  const auto callback = context_.defer_callback(std::bind_front(&ArchiveScrub::handle_page, this));
+  if (progress_.source != Source::kCatalog) {
+    const std::uint64_t sequence =
+        progress_.source == Source::kNewTombstones ? progress_.purged_sequence : 0;
+    return context_.store.scan_records(
+        {.after = progress_.after, .changed_after = sequence, .limit = kScrubPageSize}, callback);
+  }
+  if (!progress_.after) {
+    catalog_failure_.clear();
+    parts_.segments.clear_cache();
+  }
+  read_catalog_page(
+      parts_, progress_.after, kScrubPageSize, [this, callback](Expected<CatalogPage> page) {
+        if (page && page->defect) {
+          catalog_failure_ = fmt::format("the archive scrub fails: {}", page->defect->message);
+          spdlog::error("{}", catalog_failure_);
+        }
+        callback(page.map([](CatalogPage& read) { return std::move(read.page); }));
+      });
 }
 
 void ArchiveScrub::handle_page(Expected<storage::ScanPage> page) {
   --running_count_;
   step_time_ = context_.jobs.get_time() + (page ? kPageInterval : kFailurePause);
   if (!page)
-    return spdlog::warn("the archive scrub cannot read the index: {}", page.error().message);
+    return spdlog::warn("the archive scrub cannot read its records: {}", page.error().message);
   page_ = std::move(*page);
   std::ranges::reverse(page_->records);
 }
 
 void ArchiveScrub::finish_page(TimePoint now) {
   progress_.after = std::exchange(page_, std::nullopt)->next;
-  if (!progress_.after && !std::exchange(progress_.is_requeueing, false)) {
+  if (progress_.after || std::exchange(progress_.is_requeueing, false)) return save_progress();
+  if (progress_.source == Source::kIndex) {
+    manifest_checker_.start_pass();
+    progress_.source = Source::kNewTombstones;
+    progress_.next_purged_sequence = context_.store.get_change_sequence();
+  } else if (progress_.source == Source::kNewTombstones) {
+    progress_.source = Source::kCatalog;
+    progress_.purged_sequence = progress_.next_purged_sequence;
+  } else {
+    progress_.source = Source::kIndex;
     progress_.last_pass_unix_seconds = std::max<std::int64_t>(context_.store.get_unix_seconds(), 1);
     step_time_ = now + context_.config.scrub_interval;
   }
@@ -149,8 +176,9 @@ Callback<Value> ArchiveScrub::track_request(const upload::VersionKey& key) {
   });
 }
 
-void ArchiveScrub::scrub_record(const storage::UploadRecord& record, TimePoint now) {
+void ArchiveScrub::scrub_record(const storage::UploadRecord& record, Source source, TimePoint now) {
   const storage::UploadState& state = record.state;
+  if (source == Source::kNewTombstones && !state.is_removed()) return;
   if (context_.may_evict() && record.copy.get_stored_size() > 0 && !state.exports.empty()) {
     context_.store.mark_unprocessed(record.key, track_request<void>(record.key));
   }
@@ -158,12 +186,17 @@ void ArchiveScrub::scrub_record(const storage::UploadRecord& record, TimePoint n
   // A target that is not external may be this server's alone.
   const bool is_first_replica = context_.coordinator.get_replica_rank(record.key.truck) <= 0U;
   if (!is_first_replica && context_.archive.get_external_check()) return;
-  if (context_.archive.get_external_check()) scrub_manifest(record, now);
+  if (source == Source::kIndex && context_.archive.get_external_check())
+    scrub_manifest(record, now);
   if (state.is_removed()) {
-    if (state.kept_attempt >= state.removed_attempt || !context_.archive.is_index_complete())
+    if (source != Source::kNewTombstones || state.kept_attempt >= state.removed_attempt) return;
+    // A later pass repeats this one's purges.
+    if (!context_.archive.is_index_complete()) {
+      progress_.next_purged_sequence = progress_.purged_sequence;
       return;
+    }
     charge_request(0, now);
-    return purge_version(context_, manifests_, record.key, state.seal,
+    return purge_version(context_, parts_.manifests, record.key, state.seal,
                          track_request<std::vector<std::string>>(record.key));
   }
   if (!context_.archive.get_external_check()) return;
@@ -173,13 +206,14 @@ void ArchiveScrub::scrub_record(const storage::UploadRecord& record, TimePoint n
 }
 
 void ArchiveScrub::scrub_manifest(const storage::UploadRecord& record, TimePoint now) {
+  if (manifest_checker_.is_checked({record.key, record.state})) return;
   charge_request(0, now);
-  repair_manifest(context_, manifests_, {record.key, record.state},
-                  [this, callback = track_request<std::uint64_t>(record.key)](
-                      const Expected<std::uint64_t>& read_size) {
-                    step_time_ += context_.config.compute_scrub_read_time(read_size.value_or(0));
-                    callback(read_size);
-                  });
+  manifest_checker_.check_manifest(
+      {record.key, record.state}, [this, callback = track_request<std::uint64_t>(record.key)](
+                                      const Expected<std::uint64_t>& read_size) {
+        step_time_ += context_.config.compute_scrub_read_time(read_size.value_or(0));
+        callback(read_size);
+      });
 }
 
 void ArchiveScrub::check_object(const upload::VersionKey& key, const storage::ExportRecord& object,

@@ -1,23 +1,28 @@
-// Passes over the whole index at a limited rate: checks each version's manifest and the objects of
-// live versions, and repeats the purge of removed ones, since a late write may have recreated an
-// object.
+// Passes over the index and the catalog segments at a limited rate: checks each version's manifest
+// and the objects of live versions. It repeats the purge of a removed one once, since a late write
+// may have recreated an object.
 #pragma once
 
 #include "server/exporter/work/archive_verification.h"
+#include "server/exporter/work/catalog_walk.h"
 
 namespace haul::exporter {
 
 class ArchiveScrub final : public Task {
  public:
-  ArchiveScrub(Context& context, ManifestWriter& manifests, const ArchiveVerification& verification,
-               TimePoint now);
+  ArchiveScrub(const CatalogParts& parts, const ArchiveVerification& verification, TimePoint now);
 
   void process(TimePoint now) override;
   [[nodiscard]] TimePoint get_next_deadline() const override;
   // Empty unless the check of some version has failed, and has not succeeded since.
-  [[nodiscard]] const std::string& get_failure() const { return failure_; }
+  [[nodiscard]] const std::string& get_failure() const {
+    return failure_.empty() ? catalog_failure_ : failure_;
+  }
 
  private:
+  // The parts of a pass.
+  enum class Source : std::uint8_t { kIndex = 0, kNewTombstones = 1, kCatalog = 2 };
+
   // In the store's metadata, so a pass continues after a restart.
   struct Progress {
     std::int64_t last_pass_unix_seconds = 0;  // Its end; 0 while a pass runs.
@@ -27,9 +32,13 @@ class ArchiveScrub final : public Task {
     // Eviction has become possible, so this pass only queues the copies that were kept.
     bool is_requeueing = false;
     std::vector<upload::VersionKey> failed_keys;  // These are checked again without a new pass.
+    Source source = Source::kIndex;
+    // The store's change sequence up to which tombstones were purged again, and will have been.
+    std::uint64_t purged_sequence = 0;
+    std::uint64_t next_purged_sequence = 0;
 
     HAUL_FIELDS(last_pass_unix_seconds, after, was_external, could_evict, is_requeueing,
-                failed_keys)
+                failed_keys, source, purged_sequence, next_purged_sequence)
   };
 
   [[nodiscard]] bool has_target_changed() const;
@@ -41,7 +50,7 @@ class ArchiveScrub final : public Task {
   void handle_page(Expected<storage::ScanPage> page);
   void finish_page(TimePoint now);
   void save_progress();
-  void scrub_record(const storage::UploadRecord& record, TimePoint now);
+  void scrub_record(const storage::UploadRecord& record, Source source, TimePoint now);
   void scrub_manifest(const storage::UploadRecord& record, TimePoint now);
   void check_object(const upload::VersionKey& key, const storage::ExportRecord& object,
                     TimePoint now);
@@ -49,8 +58,10 @@ class ArchiveScrub final : public Task {
   template <typename Value>
   Callback<Value> track_request(const upload::VersionKey& key);
 
+  const CatalogParts parts_;
   Context& context_;
-  ManifestWriter& manifests_;
+  ManifestChecker manifest_checker_{context_, parts_.manifests, parts_.segments,
+                                    /*replaces_damaged_manifests=*/true};
   const ArchiveVerification& verification_;  // Its pass has the rates meanwhile.
   Progress progress_;
   std::optional<storage::ScanPage> page_;  // Its remaining records, in reverse.
@@ -58,6 +69,7 @@ class ArchiveScrub final : public Task {
   TimePoint step_time_;
   TimePoint retry_time_;
   std::string failure_;
+  std::string catalog_failure_;  // Until the next pass.
 };
 
 }  // namespace haul::exporter

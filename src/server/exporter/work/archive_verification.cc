@@ -1,6 +1,9 @@
 #include "server/exporter/work/archive_verification.h"
 
+#include <algorithm>
+
 #include "base/tagged_codec.h"
+#include "server/exporter/work/checkpoint_pass.h"
 
 namespace haul::exporter {
 namespace {
@@ -14,10 +17,10 @@ constexpr std::size_t kMaxCauseLength = 300;
 
 }  // namespace
 
-ArchiveVerification::ArchiveVerification(Context& context, ManifestWriter& manifests)
-    : context_(context),
-      manifests_(manifests),
-      pass_(decode_tagged<Pass>(Bytes(context.store.get_metadata(kPassKey))).value_or(Pass())) {}
+ArchiveVerification::ArchiveVerification(const CatalogParts& parts)
+    : parts_(parts),
+      context_(parts.context),
+      pass_(decode_tagged<Pass>(Bytes(context_.store.get_metadata(kPassKey))).value_or(Pass())) {}
 
 bool ArchiveVerification::may_run() const {
   return context_.coordinator.get_archive_register().is_round_running() &&
@@ -69,6 +72,8 @@ void ArchiveVerification::start_pass() {
   pass_ = {context_.coordinator.get_archive_register(),
            context_.coordinator.get_stable_map_version()};
   page_.reset();
+  manifest_checker_.start_pass();
+  parts_.segments.clear_cache();
   is_announced_ = false;
   timer_.time = TimePoint{};
   timer_.record_success();
@@ -76,25 +81,37 @@ void ArchiveVerification::start_pass() {
 }
 
 void ArchiveVerification::read_page() {
-  const auto handle_page = [this](const Expected<storage::ScanPage>& page) {
-    --running_count_;
-    if (!page) {
-      return timer_.record_failure("the archive's verification", page.error(),
-                                   context_.jobs.get_time());
-    }
-    // The server's partitions may have changed, which replaces the pass.
-    if (!is_pass_current()) return;
-    page_ = Page{.next = page->next};
-    for (const storage::UploadRecord& record : page->records) {
-      if (is_in_archive(record.state) && context_.coordinator.get_replica_rank(record.key.truck)) {
-        page_->waiting_checks.emplace_back(
-            std::bind_front(verify_record, std::ref(context_), std::ref(manifests_), record.key));
-      }
-    }
-  };
   ++running_count_;
-  context_.store.scan_records({.after = pass_.after, .limit = kPageSize},
-                              context_.defer_callback(handle_page));
+  const auto callback =
+      context_.defer_callback(std::bind_front(&ArchiveVerification::handle_page, this));
+  if (pass_.is_in_catalog) return read_catalog_page(parts_, pass_.after, kPageSize, callback);
+  context_.store.scan_records(
+      {.after = pass_.after, .limit = kPageSize}, [callback](Expected<storage::ScanPage> page) {
+        callback(
+            page.map([](storage::ScanPage& scanned) { return CatalogPage{std::move(scanned)}; }));
+      });
+}
+
+void ArchiveVerification::handle_page(Expected<CatalogPage> page) {
+  --running_count_;
+  if (!page)
+    return timer_.record_failure("the archive's verification", page.error(),
+                                 context_.jobs.get_time());
+  // The server's partitions may have changed, which replaces the pass.
+  if (!is_pass_current()) return;
+  page_ = Page{.next = page->page.next};
+  std::vector<Check>& checks = page_->waiting_checks;
+  for (storage::UploadRecord& record : page->page.records) {
+    if (!is_in_archive(record.state) || !context_.coordinator.get_replica_rank(record.key.truck))
+      continue;
+    checks.emplace_back(std::bind_front(
+        verify_record, std::ref(context_), std::ref(parts_.manifests), std::ref(manifest_checker_),
+        record.key, pass_.is_in_catalog ? std::optional(std::move(record.state)) : std::nullopt));
+  }
+  if (page->root)
+    checks.emplace_back(std::bind_front(verify_segments, parts_, *page->root, page->defect));
+  if (pass_.is_in_catalog && !page_->next)
+    checks.emplace_back(std::bind_front(verify_checkpoints, std::ref(context_)));
 }
 
 void ArchiveVerification::start_check(TimePoint now) {
@@ -119,6 +136,11 @@ void ArchiveVerification::handle_result(const Check& check,
   catalog::PassProgress& progress = pass_.progress;
   progress.checked_upload_count += result->upload_count;
   for (const catalog::ArchiveDefect& defect : result->defects) {
+    // A record may be in the index and in a segment.
+    if (std::ranges::any_of(progress.defects, [&](const catalog::ArchiveDefect& listed) {
+          return listed.key == defect.key && (!defect.key.empty() || listed.cause == defect.cause);
+        }))
+      continue;
     spdlog::warn("the archive's verification has found a defect: {}: {}", defect.key, defect.cause);
     if (progress.defect_count++ < catalog::kMaxListedDefectCount) {
       progress.defects.push_back({defect.key, defect.cause.substr(0, kMaxCauseLength)});
@@ -129,7 +151,8 @@ void ArchiveVerification::handle_result(const Check& check,
 // If the write fails, a restart only repeats part of the pass.
 void ArchiveVerification::finish_page(TimePoint now) {
   pass_.after = std::exchange(page_, std::nullopt)->next;
-  pass_.progress.is_finished = !pass_.after;
+  pass_.progress.is_finished = !pass_.after && std::exchange(pass_.is_in_catalog, true);
+  if (pass_.progress.is_finished) manifest_checker_.start_pass();
   timer_.record_success();
   if ((pass_.after && now < save_time_) || context_.store.is_disk_full()) return;
   save_time_ = now + kSaveInterval;
@@ -146,6 +169,8 @@ catalog::ArchiveReport ArchiveVerification::make_report() const {
       .location_name = describe_location(context_.config),
       .exported_upload_count =
           statistics.exported_upload_count + statistics.export_lost_upload_count};
+  for (const storage::AgedRoot& root : list_own_roots(context_))
+    report.exported_upload_count += root.root.version_count;
   if (const Expected<> writable = archive.check_writable(); !writable) {
     report.failure = writable.error().message;
   } else if (report.archive_register.is_round_running()) {

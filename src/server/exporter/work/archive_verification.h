@@ -2,6 +2,7 @@
 #pragma once
 
 #include "server/exporter/core/retry_timer.h"
+#include "server/exporter/work/catalog_walk.h"
 #include "server/exporter/work/record_verification.h"
 
 namespace haul::exporter {
@@ -10,7 +11,7 @@ namespace haul::exporter {
 // keeps to the scrub's rates; one that an operator waits for is limited only by its concurrency.
 class ArchiveVerification final : public Task {
  public:
-  ArchiveVerification(Context& context, ManifestWriter& manifests);
+  explicit ArchiveVerification(const CatalogParts& parts);
 
   void process(TimePoint now) override;
   [[nodiscard]] TimePoint get_next_deadline() const override;
@@ -30,8 +31,9 @@ class ArchiveVerification final : public Task {
     std::uint64_t map_version = 0;
     std::optional<upload::VersionKey> after;
     catalog::PassProgress progress;
+    bool is_in_catalog = false;  // The segments follow the index, which records leave for them.
 
-    HAUL_FIELDS(archive_register, map_version, after, progress)
+    HAUL_FIELDS(archive_register, map_version, after, progress, is_in_catalog)
   };
 
   struct Page {
@@ -48,12 +50,15 @@ class ArchiveVerification final : public Task {
   void start_pass();
   // The only source of checks: whatever else the archive must hold gets its pages here.
   void read_page();
+  void handle_page(Expected<CatalogPage> page);
   void start_check(TimePoint now);
   void handle_result(const Check& check, const Expected<VerificationResult>& result);
   void finish_page(TimePoint now);
 
+  const CatalogParts parts_;
   Context& context_;
-  ManifestWriter& manifests_;
+  ManifestChecker manifest_checker_{context_, parts_.manifests, parts_.segments,
+                                    /*replaces_damaged_manifests=*/false};
   Pass pass_;
   std::optional<Page> page_;
   std::size_t running_count_ = 0;

@@ -15,6 +15,10 @@ bool is_defect(const Error& error) {
   return error.cause == ErrorCause::kNotFound || error.cause == ErrorCause::kDamaged;
 }
 
+bool is_verification(CheckDepth depth) {
+  return depth == CheckDepth::kVerification || depth == CheckDepth::kSegmentVerification;
+}
+
 // A prefix from release 0.1.0, until its first check records its hash.
 bool lacks_checksum(const ExportRecord& object) {
   return !object.sha256 && !find_checksum_list_key(object.key);
@@ -29,7 +33,7 @@ class ObjectCheck final : public Operation<ExportRecord> {
         key_(std::move(key)),
         object_(std::move(object)),
         depth_(depth),
-        is_for_read_(is_for_read || depth == CheckDepth::kVerification),
+        is_for_read_(is_for_read || is_verification(depth)),
         observer_(std::move(observer)) {}
 
   void start() {
@@ -86,6 +90,7 @@ class ObjectCheck final : public Operation<ExportRecord> {
     current.is_copy |= is_archive && context_.config.evict && external_check_.has_value();
     current.tag = tag_;
     if (lacks_checksum(current)) current.sha256 = sha256_;
+    if (depth_ == CheckDepth::kSegmentVerification) object_.tag = tag_;
     if (current == object_) return finish(current);
     ++current.revision;
     context_.coordinator.commit_state(key_, {.exports = {current}},
@@ -124,8 +129,7 @@ class ObjectCheck final : public Operation<ExportRecord> {
   }
 
   void report_unproven_loss(const std::string& defect, const std::string& explanation) {
-    if (depth_ == CheckDepth::kVerification)
-      return finish(make_error(ErrorCause::kDamaged, "{}", defect));
+    if (is_verification(depth_)) return finish(make_error(ErrorCause::kDamaged, "{}", defect));
     finish(make_error(ErrorCause::kUnavailable, "cannot read object {}: {}; {}", object_.key,
                       defect, explanation));
   }

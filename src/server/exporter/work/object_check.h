@@ -11,6 +11,8 @@ enum class CheckDepth : std::uint8_t {
   // As kTag, also on a target that is not external. A defect is kDamaged even where it proves no
   // loss.
   kVerification,
+  // The same, but a new tag alone is not committed: a move would return all history to the index.
+  kSegmentVerification,
   kAfterRead,  // It always suffices, since a read with that tag has just ended.
   kContent,    // The object is read.
 };

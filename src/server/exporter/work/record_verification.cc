@@ -33,20 +33,29 @@ std::vector<std::string> list_deleted_keys(const KeyLayout& layout,
 
 class RecordVerification final : public Operation<VerificationResult> {
  public:
-  RecordVerification(Context& context, ManifestWriter& manifests, upload::VersionKey key,
+  RecordVerification(Context& context, ManifestWriter& manifests, ManifestChecker& manifest_checker,
+                     upload::VersionKey key, std::optional<storage::UploadState> cataloged_state,
                      ResultCallback callback)
       : Operation(std::move(callback)),
         context_(context),
         manifests_(manifests),
-        key_(std::move(key)) {}
+        manifest_checker_(manifest_checker),
+        key_(std::move(key)),
+        cataloged_state_(std::move(cataloged_state)) {}
 
   void start() {
-    context_.store.find_record(key_, bind_success_step([this](storage::UploadRecord record) {
-                                 record_ = std::move(record);
-                                 objects_ = list_needed_objects(record_.state);
-                                 result_.upload_count = objects_.empty() ? 0 : 1;
-                                 check_next_object();
-                               }));
+    context_.store.find_record(
+        key_, bind_success_step([this](storage::UploadRecord record) {
+          record_ = std::move(record);
+          const bool is_counted = cataloged_state_ && !list_needed_objects(record_.state).empty();
+          if (cataloged_state_)
+            record_.state = storage::merge_states(record_.state, *cataloged_state_);
+          // It has left for a segment since the scan.
+          if (record_.state == storage::UploadState()) return finish(result_);
+          objects_ = list_needed_objects(record_.state);
+          result_.upload_count = objects_.empty() || is_counted ? 0 : 1;
+          check_next_object();
+        }));
   }
 
  private:
@@ -62,8 +71,10 @@ class RecordVerification final : public Operation<VerificationResult> {
       if (current.error().is_temporary()) return finish(make_unexpected(current.error()));
       find_copy(object, current.error());
     };
-    check_recorded_object(context_, key_, object, CheckDepth::kVerification,
-                          bind_step(handle_result));
+    check_recorded_object(
+        context_, key_, object,
+        cataloged_state_ ? CheckDepth::kSegmentVerification : CheckDepth::kVerification,
+        bind_step(handle_result));
   }
 
   // It precedes the read, since a replica frees its copy only after it has recorded the new object.
@@ -147,11 +158,13 @@ class RecordVerification final : public Operation<VerificationResult> {
   }
 
   void check_entry() {
-    check_manifest(context_, manifests_, {key_, record_.state},
-                   bind_step([this](const Expected<std::uint64_t>& read_size) {
-                     result_.read_size += read_size.value_or(0);
-                     if (record_outcome(get_outcome(read_size))) finish(std::move(result_));
-                   }));
+    if (cataloged_state_) return finish(std::move(result_));
+    manifest_checker_.check_manifest({key_, record_.state},
+                                     bind_step([this](const Expected<std::uint64_t>& read_size) {
+                                       result_.read_size += read_size.value_or(0);
+                                       if (record_outcome(get_outcome(read_size)))
+                                         finish(std::move(result_));
+                                     }));
   }
 
   // Returns false if it has ended the operation.
@@ -168,7 +181,9 @@ class RecordVerification final : public Operation<VerificationResult> {
 
   Context& context_;
   ManifestWriter& manifests_;
+  ManifestChecker& manifest_checker_;
   upload::VersionKey key_;
+  const std::optional<storage::UploadState> cataloged_state_;
   storage::UploadRecord record_;
   std::vector<ExportRecord> objects_;      // Those that are not checked yet.
   std::vector<std::string> deleted_keys_;  // Likewise.
@@ -190,9 +205,11 @@ std::vector<ExportRecord> list_needed_objects(const storage::UploadState& state)
   return objects;
 }
 
-void verify_record(Context& context, ManifestWriter& manifests, upload::VersionKey key,
+void verify_record(Context& context, ManifestWriter& manifests, ManifestChecker& manifest_checker,
+                   upload::VersionKey key, std::optional<storage::UploadState> cataloged_state,
                    Callback<VerificationResult> callback) {
-  start_operation<RecordVerification>(context, manifests, std::move(key), std::move(callback));
+  start_operation<RecordVerification>(context, manifests, manifest_checker, std::move(key),
+                                      std::move(cataloged_state), std::move(callback));
 }
 
 }  // namespace haul::exporter

@@ -59,9 +59,11 @@ WorkQueue WorkPlanner::make_event_queue() {
 }
 
 std::optional<Work> WorkPlanner::find_export_work(const storage::UploadRecord& record) {
-  const bool awaits_first_byte =
-      record.update_unix_seconds == 0 && record.state.is_live() && !record.state.seal;
-  const bool is_inherited = !awaits_first_byte &&
+  // It awaits its first byte, or has returned from a catalog segment.
+  const bool has_had_no_copy =
+      record.update_unix_seconds == 0 &&
+      (record.state.seal ? record.state.seal->size > 0 : !record.state.is_removed());
+  const bool is_inherited = !has_had_no_copy &&
                             record.update_unix_seconds <= max_inherited_unix_seconds_ &&
                             context_.jobs.get_time() - start_time_ < kLateWritePeriod;
   if (is_inherited && !has_recent_write(record.key)) {

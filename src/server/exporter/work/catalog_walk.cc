@@ -1,0 +1,115 @@
+#include "server/exporter/work/catalog_walk.h"
+
+#include <map>
+#include <string>
+
+#include "server/exporter/core/concurrent_steps.h"
+#include "server/exporter/core/operation.h"
+#include "server/exporter/segment/root_update.h"
+#include "server/exporter/segment/segment_search.h"
+#include "server/exporter/work/checkpoint_pass.h"
+
+namespace haul::exporter {
+namespace {
+
+void report_segments(const CatalogParts& parts, const storage::AgedRoot& root,
+                     const Expected<>& result, const Callback<VerificationResult>& callback) {
+  if (result) return callback(VerificationResult());
+  if (result.error().is_temporary()) return callback(make_unexpected(result.error()));
+  const VerificationResult report{
+      {{"", fmt::format("the catalog of truck {:?}: {}", root.truck, result.error().message)}}};
+  if (!is_object_lost(result.error()) ||
+      !parts.context.coordinator.get_archive_register().round.accepts_loss)
+    return callback(report);
+  discard_lost_segments(
+      parts.context, parts.segments, root, [=](const Expected<storage::CatalogRoot>& repaired) {
+        if (!repaired) return callback(make_unexpected(repaired.error()));
+        commit_root(parts.context, root.truck, *repaired, [=](const Expected<>& committed) {
+          callback(committed.map([&] { return report; }));
+        });
+      });
+}
+
+}  // namespace
+
+void read_catalog_page(const CatalogParts& parts, const std::optional<upload::VersionKey>& after,
+                       std::size_t limit, const Callback<CatalogPage>& callback) {
+  Context& context = parts.context;
+  std::optional<storage::AgedRoot> root =
+      context.store.find_next_catalog_root(after ? after->truck : "");
+  while (root && context.coordinator.get_replica_rank(root->truck) != 0U)
+    root = context.store.find_next_catalog_root(root->truck + '\0');
+  if (!root) return context.jobs.post_result(callback, Expected<CatalogPage>(CatalogPage()));
+  const bool is_first_page = !after || after->truck != root->truck || after->name.empty();
+  const auto handle_page = [root, is_first_page, callback](Expected<catalog::SegmentPage> listed) {
+    if (!listed && listed.error().is_temporary()) return callback(make_unexpected(listed.error()));
+    // No truck name lies between these two.
+    CatalogPage result{.page = {.next = upload::VersionKey{root->truck + '\0'}}};
+    if (is_first_page || !listed) result.root = root;
+    if (!listed) {
+      result.defect = listed.error();
+      return callback(std::move(result));
+    }
+    if (listed->is_truncated) result.page.next = listed->versions.back().key;
+    for (catalog::CatalogedVersion& version : listed->versions)
+      result.page.records.push_back({std::move(version.key), std::move(version.state)});
+    callback(std::move(result));
+  };
+  list_segment_entries(parts.segments, {.root = *root, .after = after, .limit = limit},
+                       handle_page);
+}
+
+void verify_segments(const CatalogParts& parts, const storage::AgedRoot& root,
+                     const std::optional<Error>& defect,
+                     const Callback<VerificationResult>& callback) {
+  const storage::AgedRoot current =
+      parts.context.store.find_catalog_root(root.truck).value_or(root);
+  const auto report_result = [=](const Expected<>& result) {
+    // A later root may have replaced the segment.
+    if (!result &&
+        parts.context.store.find_catalog_root(root.truck).value_or(root).root != current.root)
+      return verify_segments(parts, root, defect, callback);
+    report_segments(parts, current, result, callback);
+  };
+  if (defect && current.root == root.root)
+    return report_segments(parts, root, make_unexpected(*defect), callback);
+  parts.segments.load_root(
+      root.truck, current.root.number,
+      [=](const Expected<SegmentCache::Pointer<RootObject>>& object) {
+        if (!object) return report_result(make_unexpected(object.error()));
+        const auto read_segment = [parts, object = *object](std::size_t index,
+                                                            const Callback<>& end_step) {
+          if (!object->segments[index].is_anonymous) return end_step({});
+          parts.segments.read_entries(object->truck, object->segments[index],
+                                      [end_step](const Expected<SegmentEntries>& entries) {
+                                        end_step(get_outcome(entries));
+                                      });
+        };
+        run_steps((*object)->segments.size(), 1, read_segment, report_result);
+      });
+}
+
+// A copy of the archive may lack both a checkpoint and the manifests that it has replaced.
+void verify_checkpoints(Context& context, const Callback<VerificationResult>& callback) {
+  if (!context.store.find_next_catalog_root("")) return callback(VerificationResult());
+  read_checkpoints(context, {}, [&context, callback](const Expected<Checkpoints>& checkpoints) {
+    if (!checkpoints) return callback(make_unexpected(checkpoints.error()));
+    VerificationResult result;
+    for (const auto& [key, checkpoint] : *checkpoints) {
+      if (!checkpoint)
+        result.defects.push_back({key, "it is damaged; copy it again, or delete it"});
+    }
+    std::map<std::string, storage::CatalogRoot> archived_roots = merge_roots(*checkpoints);
+    Checkpoint missing;
+    for (storage::AgedRoot& root : list_own_roots(context)) {
+      if (archived_roots[root.truck] < root.root)
+        missing.roots.push_back({std::move(root.truck), std::move(root.root)});
+    }
+    if (missing.roots.empty()) return callback(result);
+    write_checkpoint(context, *checkpoints, std::move(missing), [=](const Expected<>& written) {
+      callback(written.map([&] { return result; }));
+    });
+  });
+}
+
+}  // namespace haul::exporter
