@@ -36,9 +36,9 @@ def browser(testbed):
     assert browser.list_script_errors() == []
 
 
-def make_clip():
+def make_clip(name="test_pattern.mp4"):
     """ffmpeg's testsrc pattern. 30 MB of padding precede its index, so a player needs ranges."""
-    clip = (Path(__file__).parent / "data/test_pattern.mp4").read_bytes()
+    clip = (Path(__file__).parent / "data" / name).read_bytes()
     index_offset = clip.rindex(b"moov") - 4
     padding = struct.pack(">I4s", 30_000_008, b"free") + bytes(30_000_000)
     return clip[:index_offset] + padding + clip[index_offset:]

@@ -47,10 +47,10 @@ def agent(testbed):
     return Agent(open_route(testbed, "udp"), ON_REQUEST)
 
 
-def test_dispatcher_requests_and_plays_a_clip_under_her_own_name(testbed, browser,  # noqa: F811
-                                                                 agent):
+def test_dispatcher_requests_and_plays_an_h264_clip_by_name(testbed, browser,  # noqa: F811
+                                                            agent):
     server = agent.route.server
-    agent.add_file("éclip[1].mp4", 0).write_bytes(make_clip())
+    agent.add_file("éclip[1].mp4", 0).write_bytes(make_clip("test_pattern_h264.mp4"))
     agent.start()
     agent.run_control("pause")
     assert server.run_admin("fleet label", "--truck", "truck-1", f"note={MARKUP}").returncode == 0

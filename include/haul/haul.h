@@ -77,6 +77,19 @@ haul_result haul_upload_writer_cancel(haul_upload_writer* writer);
 void haul_upload_writer_destroy(haul_upload_writer* writer);
 
 typedef struct {
+  const char* name;
+  const char* const* labels; /* Each is "KEY=VALUE", and NULL ends the array. */
+  const int* priority;       /* NULL selects that of the agent's rule. */
+  bool should_wait;
+  uint32_t timeout_ms; /* 0 for none. */
+} haul_submit_options;
+
+/* The methods of AgentClient. `options` may be NULL, and a `timeout_ms` of 0 means none. */
+haul_result haul_agent_submit_file(const char* state_directory, const char* path,
+                                   const haul_submit_options* options);
+haul_result haul_agent_drain_spool(const char* state_directory, uint32_t timeout_ms);
+
+typedef struct {
   const char* credentials_directory;
   const char* network;
   const char* interfaces;

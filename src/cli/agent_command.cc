@@ -1,4 +1,4 @@
-// haul agent, and its status, pause and resume subcommands.
+// haul agent, and its status, pause, resume, submit and drain subcommands.
 #include <memory>
 #include <nlohmann/json.hpp>
 
@@ -8,6 +8,7 @@
 #include "cli/network_options.h"
 #include "truck/agent/io/control_socket.h"
 #include "truck/agent/io/service.h"
+#include "truck/local/agent_calls.h"
 
 namespace haul::cli {
 namespace {
@@ -20,9 +21,24 @@ struct AgentArguments {
   bool exits_when_drained = false;
 };
 
-struct ControlArguments {
+struct AgentLocation {
   std::string state_directory = "/var/lib/haul-agent";
   std::optional<std::string> config_file;
+
+  void add_options(Command& command) {
+    command.add_option("--state-dir", &state_directory, "The agent's state directory")
+        .set_value_name("DIR");
+    command.add_option("--config", &config_file, "Takes the state directory from this file")
+        .set_value_name("FILE");
+  }
+  [[nodiscard]] Expected<std::filesystem::path> find_state_directory() const {
+    return config_file ? agent::read_state_directory(*config_file)
+                       : std::filesystem::path(state_directory);
+  }
+};
+
+struct ControlArguments {
+  AgentLocation agent;
   bool is_json = false;
 };
 
@@ -116,7 +132,7 @@ void print_status(const agent::AgentStatus& status) {
                            entry.error.empty() ? "" : " (" + entry.error + ")"));
   }
   if (status.dropped_file_count > 0) {
-    print_line(fmt::format("deleted unsaved, for free space: {}, {}",
+    print_line(fmt::format("deleted unsaved, for free space or age: {}, {}",
                            format_file_count(status.dropped_file_count),
                            format_byte_count(status.dropped_bytes)));
   }
@@ -148,16 +164,10 @@ void add_control_command(Command& parent, const std::string& name, const std::st
   const auto arguments = std::make_shared<ControlArguments>();
   Command command = parent.add_subcommand(
       name, description, fmt::format("haul agent {} --state-dir /var/lib/haul-agent", name));
-  command.add_option("--state-dir", &arguments->state_directory, "The agent's state directory")
-      .set_value_name("DIR");
-  command
-      .add_option("--config", &arguments->config_file, "Takes the state directory from this file")
-      .set_value_name("FILE");
+  arguments->agent.add_options(command);
   command.add_option("--json", &arguments->is_json, "Print the status as JSON");
   command.set_action([arguments, control_command]() -> Expected<> {
-    const Expected<std::filesystem::path> directory =
-        arguments->config_file ? agent::read_state_directory(*arguments->config_file)
-                               : std::filesystem::path(arguments->state_directory);
+    const Expected<std::filesystem::path> directory = arguments->agent.find_state_directory();
     HAUL_TRY(directory);
     return agent::call_agent(*directory, control_command)
         .map([&](const agent::AgentStatus& status) {
@@ -165,6 +175,85 @@ void add_control_command(Command& parent, const std::string& name, const std::st
           fmt::print("{}\n", dump_json(convert_to_json(status)));
         });
   });
+}
+
+struct SubmitArguments {
+  AgentLocation agent;
+  std::string path;
+  std::optional<std::string> name;
+  std::vector<std::string> labels;
+  std::optional<std::uint64_t> priority;
+  std::optional<std::string> timeout;
+  bool should_wait = false;
+};
+
+Expected<std::optional<Duration>> parse_timeout(const SubmitArguments& arguments) {
+  if (!arguments.timeout) return std::nullopt;
+  const Expected<Duration> timeout = config::parse_duration(*arguments.timeout);
+  if (timeout) return *timeout;
+  return make_error(ErrorCause::kInvalidArgument, "--timeout: {}", timeout.error().message);
+}
+
+Expected<> run_submit(const SubmitArguments& arguments) {
+  const Expected<std::filesystem::path> directory = arguments.agent.find_state_directory();
+  HAUL_TRY(directory);
+  const Expected<upload::Labels> labels = upload::parse_labels(arguments.labels);
+  HAUL_TRY(labels);
+  const Expected<std::optional<Duration>> timeout = parse_timeout(arguments);
+  HAUL_TRY(timeout);
+  if (*timeout && !arguments.should_wait)
+    return make_error(ErrorCause::kInvalidArgument, "--timeout needs --wait");
+  if (arguments.name && arguments.name->empty())
+    return make_error(ErrorCause::kInvalidArgument, "--name is empty");
+  return local::submit_file(*directory, {arguments.path, arguments.name.value_or(""), *labels,
+                                         arguments.priority, arguments.should_wait, *timeout});
+}
+
+Expected<> run_drain(const SubmitArguments& arguments) {
+  const Expected<std::filesystem::path> directory = arguments.agent.find_state_directory();
+  HAUL_TRY(directory);
+  const Expected<std::optional<Duration>> timeout = parse_timeout(arguments);
+  HAUL_TRY(timeout);
+  const Expected<control::DrainStatus> status = local::wait_for_drain(*directory, *timeout);
+  HAUL_TRY(status);
+  for (const auto& [path, cause] : status->files)
+    fmt::print("{:17}  {}\n", cause, escape_unprintable(path));
+  const std::uint64_t count =
+      status->pending_count + status->blocked_count + status->on_request_count;
+  if (count > status->files.size())
+    fmt::print("and {} further files\n", count - status->files.size());
+  return local::check_drain_result(*status);
+}
+
+void add_submission_commands(Command& parent) {
+  const auto arguments = std::make_shared<SubmitArguments>();
+  Command submit = parent.add_subcommand(
+      "submit", "Move a closed file into a running agent's spool, with labels",
+      "haul agent submit trip.bin --state-dir /var/lib/haul-agent --label trip=T-991 --wait");
+  submit.add_option("FILE", &arguments->path, "It is gone once the command has succeeded")
+      .require();
+  submit
+      .add_option("--name", &arguments->name,
+                  "In the spool and on the server (default: its base name)")
+      .set_value_name("NAME");
+  submit.add_option("--label", &arguments->labels, "Stored with the file; repeatable")
+      .set_value_name("KEY=VALUE")
+      .disable_splitting();
+  submit.add_option("--priority", &arguments->priority, "In place of its rule's")
+      .set_range(0, agent::kMaxPriority);
+  submit.add_option("--wait", &arguments->should_wait, "Return only once it is saved");
+  submit.set_action([arguments] { return run_submit(*arguments); });
+
+  Command drain = parent.add_subcommand(
+      "drain", "Wait until the present files are saved, and name those that stay",
+      "haul agent drain --state-dir /var/lib/haul-agent --timeout 30s");
+  drain.set_action([arguments] { return run_drain(*arguments); });
+
+  for (Command command : {submit, drain}) {
+    arguments->agent.add_options(command);
+    command.add_option("--timeout", &arguments->timeout, "Then stop waiting, with exit code 75")
+        .set_value_name("DURATION");
+  }
 }
 
 void add_commands(Command& root) {
@@ -201,6 +290,7 @@ void add_commands(Command& root) {
                       agent::ControlCommand::kPause);
   add_control_command(command, "resume", "Continue uploading, and end any backoff",
                       agent::ControlCommand::kResume);
+  add_submission_commands(command);
   command.set_action([arguments] {
     if (arguments->network.network)
       arguments->source.network = arguments->network.get_network_kind();

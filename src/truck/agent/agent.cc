@@ -34,6 +34,7 @@ class SpoolAgent final : public Agent {
         context_{now,      config_,    environment_.driver.get_random(),
                  *store_,  instances_, jobs_,
                  remover_, requests_,  volumes_},
+        submissions_(now, *store_),
         captures_(context_, environment_, std::move(logs)),
         budget_(get_truck_state().link_usage, get_truck_state().link_bindings),
         clock_(now, get_truck_state().time_lower_bound, get_truck_state().confirmed_unix_seconds),
@@ -96,7 +97,8 @@ class SpoolAgent final : public Agent {
     budget_.set_settings(config_.links);
     update_billing_time();
     control_.restart_channel();
-    pipeline_.emplace(context_, captures_, environment_, budget_, [this] { return read_clocks(); });
+    pipeline_.emplace(context_, captures_, submissions_, environment_, budget_,
+                      [this] { return read_clocks(); });
     update_policies();
     next_report_time_ = now;
   }
@@ -135,6 +137,23 @@ class SpoolAgent final : public Agent {
     store_->edit_truck_state().is_paused = is_paused;
     pipeline_->get_policy_clients().clear_failures();
     pipeline_->request_full_update();
+  }
+
+  void handle_local_request(
+      TimePoint now, const control::LocalRequest& request,
+      std::function<void(const Expected<control::LocalReply>&)> respond) override {
+    context_.now = std::max(context_.now, now);
+    Expected<control::LocalReply> reply =
+        std::visit([this](const auto& body) { return pipeline_->answer_request(body); }, request);
+    if (reply && reply->blocked_by.empty() &&
+        std::holds_alternative<control::SubmissionQuery>(request))
+      reply->blocked_by = blocked_by_;
+    if (!reply || !std::holds_alternative<control::Submission>(request)) return respond(reply);
+    save_state([respond = std::move(respond)](const Expected<>& result) {
+      if (result) return respond(control::LocalReply{});
+      respond(make_error(ErrorCause::kIo, "the agent cannot store the submission: {}",
+                         result.error().message));
+    });
   }
 
   void save_state(std::function<void(const Expected<>&)> handler) override {
@@ -269,6 +288,7 @@ class SpoolAgent final : public Agent {
     PolicyClientSet& policy_clients = pipeline_->get_policy_clients();
     link_statistics_.add_sample(policy_clients.list_paths());
     const AgentStatus status = get_status();
+    blocked_by_ = status.blocked_by;
     link_log_.update(status.links, config_.links);
     if (const std::optional<Error> error = pipeline_->take_new_error()) {
       TruckState& truck = store_->edit_truck_state();
@@ -366,6 +386,7 @@ class SpoolAgent final : public Agent {
   Remover remover_;
   control::RequestTable requests_;
   SpoolContext context_;
+  SubmissionTable submissions_;
   CaptureTable captures_;
   LinkBudget budget_;
   TruckClock clock_;
@@ -376,6 +397,7 @@ class SpoolAgent final : public Agent {
   TimePoint last_save_time_;
   std::map<std::string, std::uint64_t> sent_bytes_;  // By link, in this run.
   std::list<StateStore::SyncRequest> save_requests_;
+  std::string blocked_by_;  // As of the last report.
   bool is_stopping_ = false;
   std::optional<Pipeline> pipeline_;
   RemoteControl control_;

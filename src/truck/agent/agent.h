@@ -32,6 +32,10 @@ class Agent : public Task {
   // The learned servers, the configured ones, and then the aliases.
   [[nodiscard]] virtual std::vector<SocketAddress> list_servers() const = 0;
   virtual void set_paused(bool is_paused) = 0;
+  // Sets only the fields of the reply that concern the spool's files. `respond` may run later.
+  virtual void handle_local_request(
+      TimePoint now, const control::LocalRequest& request,
+      std::function<void(const Expected<control::LocalReply>&)> respond) = 0;
   // Calls `handler` once the pause flag, the link counts and the records are durable.
   virtual void save_state(std::function<void(const Expected<>&)> handler) = 0;
   // From now on process() only captures the last bytes of the logs, and writes the state with the

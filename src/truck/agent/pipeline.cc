@@ -50,11 +50,12 @@ bool is_same_entry(const Backlog::Entry& entry, const FileStat& stat) {
 
 }  // namespace
 
-Pipeline::Pipeline(SpoolContext& context, CaptureTable& captures,
+Pipeline::Pipeline(SpoolContext& context, CaptureTable& captures, SubmissionTable& submissions,
                    const AgentEnvironment& environment, const LinkBudget& budget,
                    std::function<ClockReading()> read_clocks)
     : context_(context),
       captures_(captures),
+      submissions_(submissions),
       read_clocks_(std::move(read_clocks)),
       policy_clients_(environment, context.config.client, budget, context.instances,
                       [this](const Error& error) { record_error(error); }),
@@ -64,6 +65,7 @@ Pipeline::Pipeline(SpoolContext& context, CaptureTable& captures,
       space_reclaimer_(context, backlog_, dispatcher_),
       pruner_(context),
       inventory_(context, backlog_, dispatcher_, read_clocks_),
+      drains_(context, backlog_, dispatcher_, budget, environment.driver.get_endpoint()),
       volume_probe_(context, [this] { handle_volume_readings(); }) {
   captures_.set_observer(this);
 }
@@ -88,6 +90,7 @@ TimePoint Pipeline::get_next_deadline() const {
 
 void Pipeline::maintain_spool() {
   policy_clients_.cancel_unused_reservations();
+  space_reclaimer_.drop_expired_files(read_clocks_().run_time);
   space_reclaimer_.check_space();
   pruner_.prune_directories(get_space());
   // The periodic scan alone would save at most one backlog of the skipped files per interval.
@@ -105,19 +108,20 @@ void Pipeline::handle_volume_readings() {
   if (last_scan_) update_inventory();
 }
 
-// A file may be between its transfer and its next observation.
+bool Pipeline::is_settled() const {
+  return scanner_.has_observed_changes() && !captures_.has_candidates() &&
+         last_scan_.value().volume_change_count == context_.volumes.get_change_count() &&
+         std::ranges::none_of(dispatcher_.list_transfers(), [](const Transfer* transfer) {
+           return transfer->get_outcome().has_value();
+         });
+}
+
 void Pipeline::update_inventory() {
-  const bool is_settled =
-      scanner_.has_observed_changes() && !captures_.has_candidates() &&
-      last_scan_.value().volume_change_count == context_.volumes.get_change_count() &&
-      std::ranges::none_of(dispatcher_.list_transfers(), [](const Transfer* transfer) {
-        return transfer->get_outcome().has_value();
-      });
   std::vector<control::UnreadDirectory> unread_directories =
       context_.volumes.list_unread_directories();
   for (const auto& [directory, error] : last_scan_.value().directory_errors)
     unread_directories.push_back({directory});
-  inventory_.update(is_settled ? last_scan_.value().start_time : TimePoint::min(),
+  inventory_.update(is_settled() ? last_scan_.value().start_time : TimePoint::min(),
                     unread_directories);
 }
 
@@ -193,6 +197,7 @@ void Pipeline::handle_observation(const std::string& path, const std::optional<F
 QueuedFile Pipeline::make_queued_file(const std::string& path, const FileStat& stat,
                                       const Rule& rule) const {
   const bool is_temporary =
+      find_submission(context_.store.get_state(), path, stat) == nullptr &&
       std::ranges::any_of(context_.config.spool.temporary_patterns,
                           [&](const auto& pattern) { return pattern.matches_file(path); });
   QueuedFile file{
@@ -220,15 +225,17 @@ void Pipeline::add_file(const std::string& path, const FileStat& stat, bool is_o
   }
   if (number) instances.set_path(*number, path);
   const bool is_log = number && instances.get_record(*number).is_followed;
+  const control::Submission* submission = find_submission(context_.store.get_state(), path, stat);
   const Rule& rule = is_log ? find_log_rule(policy.rules, instances.get_record(*number).name, path)
-                            : policy.rules.find_rule(remove_backup_affixes(path));
+                     : submission != nullptr ? get_submitted_rule(*submission)
+                                             : policy.rules.find_rule(remove_backup_affixes(path));
   QueuedFile file = make_queued_file(path, stat, rule);
-  file.is_original = is_original;
+  file.is_original = is_original || submission != nullptr;
   if (rule.follows && has_backup_suffix(path)) file.settle_time = kDefaultSettleTime;
   // A possible copy is opened at once, since a rotation may compress and delete it.
   if (dispatcher_.offer_file(path, file)) return;
   if (get_file_count() >= policy.max_file_count && rule.upload_class.priority == 0 && !number &&
-      !file.is_requested) {
+      !file.is_requested && submission == nullptr) {
     has_skipped_file_ = true;
     return;
   }
@@ -305,6 +312,7 @@ void Pipeline::handle_scan_end(const ScanResult& result) {
 void Pipeline::forget_vanished_files(const ScanResult& scan) {
   needs_record_cleanup_ = false;
   context_.volumes.hold_records();
+  forget_missing_submissions(scan);
   const bool is_first_cleanup = !std::exchange(has_cleaned_up_records_, true);
   std::set<std::string> transfer_paths;
   std::set<std::optional<std::uint64_t>> awaited_records;
@@ -339,6 +347,7 @@ void Pipeline::forget_vanished_files(const ScanResult& scan) {
 void Pipeline::handle_saved_file(const Transfer& transfer, const upload::Seal& seal) {
   spdlog::info("saved {:?} size={} sha256={}", transfer.get_name(), seal.size, to_hex(seal.sha256));
   inventory_.handle_saved_file(transfer);
+  submissions_.handle_saved_file(transfer.get_path(), transfer.get_file().stat);
   ++saved_file_count_;
   saved_bytes_ += seal.size;
   writer_deadline_ = kNever;

@@ -6,6 +6,8 @@
 #include "truck/agent/spool/scanner.h"
 #include "truck/agent/spool/volume_probe.h"
 #include "truck/agent/state/file_ages.h"
+#include "truck/agent/state/submission_table.h"
+#include "truck/agent/transfer/drain_tracker.h"
 #include "truck/agent/transfer/space_reclaimer.h"
 #include "truck/agent/transfer/spool_inventory.h"
 
@@ -19,8 +21,9 @@ class Pipeline final : public Task,
                        private CaptureObserver {
  public:
   // The references must outlive the pipeline.
-  Pipeline(SpoolContext& context, CaptureTable& captures, const AgentEnvironment& environment,
-           const LinkBudget& budget, std::function<ClockReading()> read_clocks);
+  Pipeline(SpoolContext& context, CaptureTable& captures, SubmissionTable& submissions,
+           const AgentEnvironment& environment, const LinkBudget& budget,
+           std::function<ClockReading()> read_clocks);
   ~Pipeline() override { captures_.set_observer(nullptr); }
 
   void process(TimePoint now) override;
@@ -49,6 +52,11 @@ class Pipeline final : public Task,
     return std::exchange(has_new_error_, false) ? last_error_ : std::nullopt;
   }
   // See Agent.
+  Expected<control::LocalReply> answer_request(const control::PathQuery& query);
+  Expected<control::LocalReply> answer_request(const control::Submission& submission);
+  Expected<control::LocalReply> answer_request(const control::MoveResult& result);
+  Expected<control::LocalReply> answer_request(const control::SubmissionQuery& query);
+  Expected<control::LocalReply> answer_request(const control::DrainQuery& query);
   void handle_change(const std::string& path, bool is_directory);
   void request_scan() override { scanner_.request_scan(); }
   [[nodiscard]] AgentStatus get_status() const;
@@ -82,7 +90,14 @@ class Pipeline final : public Task,
   void add_file(const std::string& path, const FileStat& stat, bool is_original = false);
   void refresh_entry(const std::string& path, const Backlog::Entry& entry);
   void handle_volume_readings();
+  // No file is between its transfer and its next observation. Precondition: a scan has ended.
+  [[nodiscard]] bool is_settled() const;
   void update_inventory();
+  // Null unless an ordinary file at `path` is known.
+  [[nodiscard]] const QueuedFile* find_file(const std::string& path) const;
+  [[nodiscard]] Expected<> check_submitted_path(const std::string& path, std::uint64_t id) const;
+  const Rule& get_submitted_rule(const control::Submission& submission);
+  void forget_missing_submissions(const ScanResult& scan);
   void forget_vanished_files(const ScanResult& scan);
   [[nodiscard]] std::size_t get_file_count() const;
   [[nodiscard]] std::optional<Error> find_scan_error() const;
@@ -92,7 +107,10 @@ class Pipeline final : public Task,
 
   SpoolContext& context_;
   CaptureTable& captures_;
+  SubmissionTable& submissions_;
   std::function<ClockReading()> read_clocks_;
+  // By the rule of their name, and their priority. The files of the next members refer to them.
+  std::map<std::pair<const Rule*, std::uint8_t>, Rule> submitted_rules_;
   Backlog backlog_;
   PolicyClientSet policy_clients_;
   Scanner scanner_;
@@ -100,6 +118,7 @@ class Pipeline final : public Task,
   SpaceReclaimer space_reclaimer_;
   DirectoryPruner pruner_;
   SpoolInventory inventory_;
+  DrainTracker drains_;
   VolumeProbe volume_probe_;
   bool has_mount_error_ = false;
   TimePoint next_update_time_;

@@ -1,5 +1,5 @@
 add_layer(DEPENDS haul_os_runtime haul_transport_io haul_transport_mptcp haul_transport_tls
-                  haul_truck_send haul_truck_stream absl::strings
+                  haul_truck_local haul_truck_send haul_truck_stream absl::strings
           TEST_DEPENDS haul_transport_tls_authority)
 target_include_directories(haul_truck_library PUBLIC ${PROJECT_SOURCE_DIR}/include)
 

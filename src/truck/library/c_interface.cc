@@ -1,9 +1,12 @@
 // Implements haul/haul.h on the C++ classes.
 #include <absl/strings/str_split.h>
 
+#include "haul/agent_client.h"
 #include "haul/haul.h"
 #include "haul/stream.h"
 #include "haul/upload_writer.h"
+#include "truck/library/exception_bridge.h"
+#include "upload/protocol/labels.h"
 
 // NOLINTBEGIN(readability-identifier-naming)
 struct haul_upload_client : haul::UploadClient {
@@ -94,6 +97,25 @@ haul::UploadPolicy convert_policy(const haul_upload_policy* policy) {
           split_list(policy->metered_interfaces)};
 }
 
+std::optional<std::chrono::milliseconds> convert_timeout(std::uint32_t timeout_ms) {
+  return timeout_ms == 0 ? std::nullopt : std::optional(std::chrono::milliseconds(timeout_ms));
+}
+
+haul::SubmitOptions convert_options(const haul_submit_options* options) {
+  if (options == nullptr) return {};
+  haul::SubmitOptions result{.name = copy_text(options->name),
+                             .should_wait = options->should_wait,
+                             .timeout = convert_timeout(options->timeout_ms)};
+  if (options->priority != nullptr) result.priority = *options->priority;
+  std::vector<std::string> texts;
+  for (const char* const* text = options->labels; text != nullptr && *text != nullptr; ++text)
+    texts.emplace_back(*text);
+  for (const auto& [key, value] :
+       haul::library::get_value_or_throw(haul::upload::parse_labels(texts)))
+    result.labels[key] = value;
+  return result;
+}
+
 void copy_status(const haul::UploadStatus& source, haul_upload_status* status) {
   if (status == nullptr) return;
   *status = {source.size, source.committed_offset};
@@ -103,6 +125,21 @@ void copy_status(const haul::UploadStatus& source, haul_upload_status* status) {
 }  // namespace
 
 const char* haul_get_error_message() { return last_error_message.c_str(); }
+
+haul_result haul_agent_submit_file(const char* state_directory, const char* path,
+                                   const haul_submit_options* options) {
+  return convert_exceptions([&] {
+    haul::AgentClient(require_pointer(state_directory, "state_directory"))
+        .submit_file(require_pointer(path, "path"), convert_options(options));
+  });
+}
+
+haul_result haul_agent_drain_spool(const char* state_directory, uint32_t timeout_ms) {
+  return convert_exceptions([&] {
+    haul::AgentClient(require_pointer(state_directory, "state_directory"))
+        .drain_spool(convert_timeout(timeout_ms));
+  });
+}
 
 haul_result haul_upload_client_create(const haul_upload_options* options,
                                       haul_upload_client** client) {

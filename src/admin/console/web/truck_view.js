@@ -66,7 +66,7 @@ function describeReport(truck) {
     error && createNotice(
       `Last error${error.time ? `, ${formatAge(error.time, truck.server_time_ms)}` : ""}: ${error.message}`, "warning"),
     droppedCount > 0 && createNotice(
-      `Deleted unsaved, for free space: ${formatFileCount(droppedCount)}, ${formatBytes(truck.dropped_bytes)}.`),
+      `Deleted unsaved, for space or age: ${formatFileCount(droppedCount)}, ${formatBytes(truck.dropped_bytes)}.`),
     createSection("links", "Links", fallbacks,
       createTable(listLinkColumns(truck.connection_count > 0), truck.links, "The truck has reported no link.")),
     documents.length > 0 && createSection("documents", "Configuration", [], createTable(DOCUMENT_COLUMNS, documents)),

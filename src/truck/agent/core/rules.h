@@ -22,7 +22,8 @@ using upload::kMaxPriority;
 struct UploadClass {
   std::uint8_t priority = 0;
   LinkPolicy link_policy = LinkPolicy::kAny;
-  bool is_raised = false;  // The priority comes from a request, so it gives no use of a reserve.
+  bool is_raised =
+      false;  // The priority comes from a request or a submission, so it gives no use of a reserve.
 
   bool operator==(const UploadClass&) const = default;
   bool operator<(const UploadClass& other) const {
@@ -48,7 +49,8 @@ struct Rule {
   bool is_expendable = false;  // The file may be deleted unsaved when the spool is short of space.
   bool is_on_request = false;  // The file stays in the spool until a request matches it.
   std::optional<Duration> segment_duration;  // Of the recording in each file.
-  bool captures = true;  // A followed file is uploaded from a copy, if there is space.
+  std::optional<Duration> max_age;  // In run time, after which an expendable file is deleted.
+  bool captures = true;             // A followed file is uploaded from a copy, if there is space.
 };
 
 // While `haul log` writes NAME, an empty file with this prefix and that base name lies beside it.

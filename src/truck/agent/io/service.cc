@@ -269,7 +269,8 @@ class Service {
       state_lock_ = std::move(*lock);
     }
     return ControlServer::open(loop_, state_lock_.get(),
-                               std::bind_front(&Service::handle_command, this))
+                               std::bind_front(&Service::handle_command, this),
+                               std::bind_front(&Service::handle_local_request, this))
         .map([this](std::unique_ptr<ControlServer> control) { control_ = std::move(control); });
   }
 
@@ -352,6 +353,22 @@ class Service {
     agent_->save_state([this, reply](const Expected<>& result) {
       reply(result.map([this] { return get_status(); }));
     });
+  }
+
+  void handle_local_request(const control::LocalRequest& request,
+                            ControlServer::LocalResponder respond) {
+    std::error_code error;
+    agent_->handle_local_request(
+        loop_.get_time(), request,
+        [spool = std::filesystem::absolute(configuration_.settings.startup.spool_directory, error),
+         respond = std::move(respond)](const Expected<control::LocalReply>& result) {
+          control::LocalReply reply =
+              result ? *result : control::LocalReply{result.error().cause, result.error().message};
+          reply.spool_directory = spool;
+          reply.user_id = ::geteuid();
+          reply.group_id = ::getegid();
+          respond(reply);
+        });
   }
 
   [[nodiscard]] AgentStatus get_status() const {

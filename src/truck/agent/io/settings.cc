@@ -67,6 +67,9 @@ void read_rules(config::Table root, const PatternParser& parse_pattern, RuleSet&
     if (table.has_key("segment_duration"))
       table.read("segment_duration", rule.segment_duration.emplace(), 1s);
     table.read("expendable", rule.is_expendable);
+    if (table.has_key("max_age")) table.read("max_age", rule.max_age.emplace(), 1s);
+    if (rule.max_age && !rule.is_expendable)
+      table.report_error("max_age", "deletes unsaved files, so it needs expendable = true");
     table.read("settle_time", rule.settle_time, kMinSettleTime);
   }
 }

@@ -31,9 +31,11 @@ struct QueuedFile {
   [[nodiscard]] bool is_held() const { return rule->is_on_request && !is_requested; }
   [[nodiscard]] UploadClass get_class(TimePoint now) const {
     if (is_requested)
-      return {kMaxPriority, LinkPolicy::kAny, rule->upload_class.priority < kMaxPriority};
+      return {kMaxPriority, LinkPolicy::kAny,
+              rule->upload_class.priority < kMaxPriority || rule->upload_class.is_raised};
     return {rule->upload_class.priority,
-            now < deadline ? rule->upload_class.link_policy : LinkPolicy::kAny};
+            now < deadline ? rule->upload_class.link_policy : LinkPolicy::kAny,
+            rule->upload_class.is_raised};
   }
   [[nodiscard]] bool is_bulk() const { return stat.size > kBulkFileSize; }
   // Since 1970; 0 if unknown.

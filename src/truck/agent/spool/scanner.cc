@@ -19,6 +19,7 @@ bool is_quarantine_entry(std::string_view base_name, bool is_directory) {
 
 bool is_ignored(const IgnoreList& ignore_list, const std::string& path, bool is_directory) {
   return is_quarantine_entry(get_base_name(path), is_directory) ||
+         (!is_directory && get_base_name(path) == control::kStagedFileName) ||
          (is_directory && path + '/' == kCaptureDirectory) ||
          (ignore_list.is_ignored(path, is_directory) && (is_directory || !has_backup_suffix(path)));
 }

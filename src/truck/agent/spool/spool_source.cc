@@ -120,7 +120,8 @@ void SpoolSource::advance() {
   if (!is_syncing_ && !unconfirmed_state_ && !needs_verification_) update_record();
 }
 
-void SpoolSource::prepare_upload(upload::Rank rank, std::int64_t recording_start_ns) {
+void SpoolSource::prepare_upload(upload::Rank rank, std::int64_t recording_start_ns,
+                                 upload::Labels labels) {
   const FileRecord& record = get_record();
   ordinal_ = get_synced_ordinal();
   description_ = {.name = record.name,
@@ -133,7 +134,8 @@ void SpoolSource::prepare_upload(upload::Rank rank, std::int64_t recording_start
                   .supplies_ordinal = true,
                   .opens_at_once = record.is_followed,
                   .rank = rank,
-                  .checks_order = true};
+                  .checks_order = true,
+                  .labels = std::move(labels)};
 }
 
 bool SpoolSource::check_order(std::uint64_t outranking_epoch) {

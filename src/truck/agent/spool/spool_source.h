@@ -55,7 +55,7 @@ class SpoolSource final : public upload::Source {
   // Call it when InstanceTable reports a change.
   void advance();
   // Call it before each Client::enqueue_upload().
-  void prepare_upload(upload::Rank rank, std::int64_t recording_start_ns);
+  void prepare_upload(upload::Rank rank, std::int64_t recording_start_ns, upload::Labels labels);
   // The source no longer uses its record or its change handler, even if a client still holds it.
   void detach();
 

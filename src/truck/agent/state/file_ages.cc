@@ -68,4 +68,20 @@ Duration compute_persistent_age(StateStore& store, const std::string& path, cons
   return observation.has_slow_date ? age : std::max(age, system_age);
 }
 
+Duration compute_observed_age(StateStore& store, const std::string& path, const FileStat& stat,
+                              Duration run_time) {
+  const auto& observations = store.get_state().first_observations;
+  const auto entry = observations.find(path);
+  const bool is_recorded = entry != observations.end() &&
+                           entry->second.modification_time_ns == stat.modification_time_ns;
+  if (is_recorded && entry->second.expiry_start_ms)
+    return run_time - 1ms * *entry->second.expiry_start_ms;
+  FirstObservation observation =
+      is_recorded ? entry->second
+                  : FirstObservation{path, stat.modification_time_ns, run_time / 1ms};
+  observation.expiry_start_ms = run_time / 1ms + 1;
+  store.put_first_observation(observation);
+  return {};
+}
+
 }  // namespace haul::agent

@@ -25,4 +25,8 @@ Duration compute_system_age(const FileStat& stat, const ClockReading& clock);
 Duration compute_persistent_age(StateStore& store, const std::string& path, const FileStat& stat,
                                 const ClockReading& clock);
 
+// The run time since the first call for this version of the file. No date or clock affects it.
+Duration compute_observed_age(StateStore& store, const std::string& path, const FileStat& stat,
+                              Duration run_time);
+
 }  // namespace haul::agent

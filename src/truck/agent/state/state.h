@@ -9,6 +9,7 @@
 #include "truck/agent/core/link_budget.h"
 #include "truck/agent/core/spool_file_system.h"
 #include "truck/agent/core/truck_clock.h"
+#include "truck/control/local_messages.h"
 #include "truck/control/request_table.h"
 #include "truck/control/settings_trial.h"
 #include "upload/protocol/protocol.h"
@@ -61,8 +62,9 @@ struct FirstObservation {
   std::optional<std::int64_t> unix_seconds;
   // A server has shown the clock that dated the file to be slow, so the date never tells its age.
   bool has_slow_date = false;
+  std::optional<std::int64_t> expiry_start_ms;  // In run time; see compute_observed_age().
 
-  HAUL_FIELDS(path, modification_time_ns, run_time_ms, unix_seconds, has_slow_date)
+  HAUL_FIELDS(path, modification_time_ns, run_time_ms, unix_seconds, has_slow_date, expiry_start_ms)
   bool operator==(const FirstObservation&) const = default;
 };
 
@@ -89,7 +91,7 @@ struct TruckState {
   std::vector<std::string> server_names;  // The configured ones that led to `learned_servers`.
   // Files with a change time up to this one may have a partial upload of format 1.
   std::optional<std::int64_t> format1_change_time_ns;
-  // Unsaved files that were deleted to keep the minimum of free space.
+  // Unsaved files that were deleted to keep the minimum of free space, or for their age.
   std::uint64_t dropped_file_count = 0;
   std::uint64_t dropped_bytes = 0;
   std::string last_error;
@@ -137,6 +139,7 @@ struct AgentState {
   std::map<std::string, FirstObservation> first_observations;  // By path.
   DocumentState documents;
   control::RequestState requests;
+  std::map<std::string, control::Submission> submissions;  // By path.
 
   bool operator==(const AgentState&) const = default;
 };
@@ -150,9 +153,11 @@ struct StateUpdate {
   std::vector<std::string> erased_first_observations;
   std::optional<DocumentState> documents;
   std::optional<control::RequestState> requests;
+  std::vector<control::Submission> submissions;
+  std::vector<std::string> erased_submissions;
 
   HAUL_FIELDS(truck, records, erased_records, first_observations, erased_first_observations,
-              documents, requests)
+              documents, requests, submissions, erased_submissions)
 };
 
 }  // namespace haul::agent

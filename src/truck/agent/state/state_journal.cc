@@ -78,6 +78,9 @@ void apply_update(AgentState& state, const StateUpdate& update) {
   if (update.requests) state.requests = *update.requests;
   for (const FileRecord& record : update.records) state.records[record.number] = record;
   for (const std::uint64_t number : update.erased_records) state.records.erase(number);
+  for (const control::Submission& submission : update.submissions)
+    state.submissions[submission.path] = submission;
+  for (const std::string& path : update.erased_submissions) state.submissions.erase(path);
   for (const FirstObservation& observation : update.first_observations) {
     state.first_observations[observation.path] = observation;
   }

@@ -50,6 +50,18 @@ void StateStore::erase_first_observation(const std::string& path) {
   state_.first_observations.erase(path);
 }
 
+void StateStore::put_submission(const control::Submission& submission) {
+  has_changes_ = true;
+  changed_submissions_.insert(submission.path);
+  state_.submissions[submission.path] = submission;
+}
+
+void StateStore::erase_submission(const std::string& path) {
+  has_changes_ = true;
+  changed_submissions_.insert(path);
+  state_.submissions.erase(path);
+}
+
 void StateStore::set_documents(DocumentState documents) {
   if (state_.documents == documents) return;
   state_.documents = std::move(documents);
@@ -97,6 +109,7 @@ StateUpdate StateStore::take_update(bool is_snapshot) {
   if (is_snapshot) {
     for (const auto& [number, record] : state_.records) changed_records_.insert(number);
     for (const auto& [path, entry] : state_.first_observations) changed_observations_.insert(path);
+    for (const auto& [path, entry] : state_.submissions) changed_submissions_.insert(path);
   }
   StateUpdate update{.truck = state_.truck};
   if (std::exchange(have_documents_changed_, false) || is_snapshot)
@@ -115,6 +128,13 @@ StateUpdate StateStore::take_update(bool is_snapshot) {
       update.first_observations.push_back(state_.first_observations.at(path));
     } else {
       update.erased_first_observations.push_back(path);
+    }
+  }
+  for (const std::string& path : std::exchange(changed_submissions_, {})) {
+    if (state_.submissions.contains(path)) {
+      update.submissions.push_back(state_.submissions.at(path));
+    } else {
+      update.erased_submissions.push_back(path);
     }
   }
   has_changes_ = false;

@@ -33,6 +33,8 @@ class StateStore final : public Task {
   void erase_record(std::uint64_t number);
   void put_first_observation(const FirstObservation& observation);
   void erase_first_observation(const std::string& path);
+  void put_submission(const control::Submission& submission);
+  void erase_submission(const std::string& path);
   void set_documents(DocumentState documents);
   void set_requests(const control::RequestState& requests);
   // A volatile record exists only in memory, so no later run can use its id.
@@ -63,6 +65,7 @@ class StateStore final : public Task {
   std::set<std::uint64_t> volatile_records_;
   std::set<std::uint64_t> changed_records_;
   std::set<std::string> changed_observations_;
+  std::set<std::string> changed_submissions_;
   bool have_documents_changed_ = false;
   bool have_requests_changed_ = false;
   bool has_changes_ = true;

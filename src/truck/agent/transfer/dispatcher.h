@@ -35,6 +35,11 @@ class Dispatcher {
   void handle_scan_end() { has_scanned_spool_ = true; }
 
   [[nodiscard]] std::vector<Transfer*> list_transfers() const;
+  // Null unless an ordinary file at `path` has one.
+  [[nodiscard]] const Transfer* find_transfer(const std::string& path) const {
+    const auto entry = transfers_.find(path);
+    return entry == transfers_.end() ? nullptr : entry->second.get();
+  }
   [[nodiscard]] std::size_t get_transfer_count() const {
     return transfers_.size() + log_transfers_.size();
   }

@@ -4,6 +4,7 @@
 
 #include "truck/agent/core/spool_path.h"
 #include "truck/agent/state/backup_path.h"
+#include "truck/agent/state/file_ages.h"
 
 namespace haul::agent {
 namespace {
@@ -11,6 +12,8 @@ namespace {
 constexpr std::size_t kMaxRemovalCount = 4096;
 // With more than this above min_free_space, captures need no room.
 constexpr std::uint64_t kAmpleSpace = 4 * kGibibyte;
+// A visit of one file takes about a thousandth of this.
+constexpr Duration kExpiryIntervalPerFile = 500us;
 
 struct Measurement {
   std::string path;
@@ -71,12 +74,39 @@ bool SpaceReclaimer::is_expendable(const std::string& name, const std::string& p
   return rules.find_rule(name).is_expendable && (path_rule.is_expendable || keeps_rule);
 }
 
+void SpaceReclaimer::drop_expired_files(Duration run_time) {
+  const RuleSet& rules = context_.config.spool.rules;
+  if (context_.now < next_expiry_time_ || !removals_.empty() || !context_.may_drop_files ||
+      std::ranges::none_of(rules.rules, [](const Rule& rule) { return rule.max_age.has_value(); }))
+    return;
+  next_expiry_time_ = context_.now + kExpiryIntervalPerFile * std::ssize(backlog_.get_entries());
+  const auto files = list_oldest_files([&](const Candidate& candidate, const QueuedFile& file) {
+    if (!file.rule->max_age) return false;
+    const Generation* log =
+        candidate.transfer != nullptr ? candidate.transfer->get_generation() : nullptr;
+    const std::string path =
+        log != nullptr ? make_capture_path(log->get_header().id) : candidate.path;
+    return compute_observed_age(context_.store, path, candidate.stat, run_time) >=
+           *file.rule->max_age;
+  });
+  if (files.size() == kMaxRemovalCount) next_expiry_time_ = {};
+  for (const auto& [key, file] : files) drop_file(file, "rule.max_age");
+}
+
 auto SpaceReclaimer::list_oldest_files() const -> std::map<CandidateKey, Candidate> {
+  return list_oldest_files([this](const Candidate& candidate, const QueuedFile& /*file*/) {
+    return candidate.stat.device == space_.device;
+  });
+}
+
+auto SpaceReclaimer::list_oldest_files(
+    const std::function<bool(const Candidate&, const QueuedFile&)>& is_selected) const
+    -> std::map<CandidateKey, Candidate> {
   std::map<CandidateKey, Candidate> files;
   const auto add_candidate = [&](const std::string& name, const std::string& path,
                                  const QueuedFile& file, const FileStat& stat, Transfer* transfer) {
-    if (!file.rule->is_expendable || file.is_requested || stat.device != space_.device ||
-        skipped_paths_.contains(path)) {
+    if (!file.rule->is_expendable || file.is_requested || skipped_paths_.contains(path) ||
+        !is_selected({path, stat, transfer}, file)) {
       return;
     }
     CandidateKey key{stat.modification_time_ns, path, stat.inode};
@@ -147,11 +177,11 @@ void SpaceReclaimer::drop_oldest_files(const Gains& gains) {
   for (const auto& [key, file] : list_oldest_files()) {
     const auto gain = gains.find(key);
     if (gain == gains.end()) return;
-    if (gain->second) drop_file(file);
+    if (gain->second) drop_file(file, "spool.min_free_space");
   }
 }
 
-void SpaceReclaimer::drop_file(const Candidate& file) {
+void SpaceReclaimer::drop_file(const Candidate& file, std::string_view setting) {
   const std::string& path = file.path;
   const std::uint64_t size = file.stat.size;
   if (file.transfer == nullptr) {
@@ -159,18 +189,19 @@ void SpaceReclaimer::drop_file(const Candidate& file) {
   } else {
     const bool is_unlinked = !file.transfer->is_in_spool();
     dispatcher_.cancel_transfer(*file.transfer);
-    if (is_unlinked) return record_drop(path, size);
+    if (is_unlinked) return record_drop(path, size, setting);
   }
   removals_[path] = context_.remover.remove_file(
-      {.path = path, .version = {file.stat}}, [this, path, size](const Expected<bool>& result) {
-        result == true ? record_drop(path, size) : void(skipped_paths_.insert(path));
+      {.path = path, .version = {file.stat}},
+      [this, path, size, setting](const Expected<bool>& result) {
+        result == true ? record_drop(path, size, setting) : void(skipped_paths_.insert(path));
         removals_.erase(path);
       });
 }
 
-void SpaceReclaimer::record_drop(const std::string& path, std::uint64_t size) {
-  spdlog::warn("deleted the unsaved file {:?} size={} to keep spool.min_free_space={}", path, size,
-               context_.config.spool.min_free_bytes);
+void SpaceReclaimer::record_drop(const std::string& path, std::uint64_t size,
+                                 std::string_view setting) {
+  spdlog::warn("deleted the unsaved file {:?} size={} for {}", path, size, setting);
   TruckState& truck = context_.store.edit_truck_state();
   ++truck.dropped_file_count;
   truck.dropped_bytes += size;

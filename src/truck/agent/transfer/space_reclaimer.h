@@ -1,4 +1,5 @@
-// Measures the spool's free space, and keeps its minimum by deleting expendable files.
+// Measures the spool's free space, and deletes expendable files to keep its minimum or at
+// their maximum age.
 #pragma once
 
 #include "truck/agent/transfer/dispatcher.h"
@@ -13,6 +14,8 @@ class SpaceReclaimer {
 
   // Call it about once a second.
   void check_space();
+  // Likewise. `run_time` is summed over all runs.
+  void drop_expired_files(Duration run_time);
   // No file is deleted before the first call, since an older one may be unknown.
   void handle_scan_end();
   [[nodiscard]] const SpoolSpace& get_space() const { return space_; }
@@ -30,15 +33,18 @@ class SpaceReclaimer {
 
   [[nodiscard]] bool is_expendable(const std::string& name, const std::string& path) const;
   [[nodiscard]] std::map<CandidateKey, Candidate> list_oldest_files() const;
+  [[nodiscard]] std::map<CandidateKey, Candidate> list_oldest_files(
+      const std::function<bool(const Candidate&, const QueuedFile&)>& is_selected) const;
   void measure_oldest_files(std::uint64_t byte_count);
   void drop_oldest_files(const Gains& gains);
-  void drop_file(const Candidate& file);
-  void record_drop(const std::string& path, std::uint64_t size);
+  void drop_file(const Candidate& file, std::string_view setting);
+  void record_drop(const std::string& path, std::uint64_t size, std::string_view setting);
 
   SpoolContext& context_;
   Backlog& backlog_;
   Dispatcher& dispatcher_;
   SpoolSpace space_;
+  TimePoint next_expiry_time_;
   bool is_measuring_ = false;
   bool has_scanned_spool_ = false;
   std::map<std::string, Remover::Request> removals_;

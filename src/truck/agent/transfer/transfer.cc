@@ -4,6 +4,7 @@
 
 #include "truck/agent/core/backoff.h"
 #include "truck/agent/core/spool_path.h"
+#include "truck/agent/state/submission_table.h"
 
 namespace haul::agent {
 namespace {
@@ -308,7 +309,10 @@ void Transfer::update_upload(PolicyClient* policy_client) {
       is_backing_off())
     return;
   policy_client_ = policy_client;
-  source_->prepare_upload(get_rank(), file_.find_recording_start_ns());
+  const control::Submission* submission =
+      find_submission(context_.store.get_state(), get_path(), file_.stat);
+  source_->prepare_upload(get_rank(), file_.find_recording_start_ns(),
+                          submission != nullptr ? submission->labels : upload::Labels());
   policy_client->start_upload(source_, file_.get_class(context_.now).priority,
                               std::bind_front(&Transfer::handle_event, this));
 }

@@ -1,0 +1,110 @@
+// The part of Pipeline that serves the truck's other programs: submissions and drains.
+#include <absl/strings/str_split.h>
+
+#include "truck/agent/core/spool_path.h"
+#include "truck/agent/pipeline.h"
+
+namespace haul::agent {
+namespace {
+
+using control::LocalReply;
+
+// The agent's own files start so.
+constexpr std::string_view kReservedPrefix = ".haul-";
+
+Expected<> validate_submitted_path(const std::string& path) {
+  HAUL_TRY(upload::validate_upload_name(path));
+  for (const std::string& component : std::vector<std::string>(absl::StrSplit(path, '/'))) {
+    if (!component.empty() && component != "." && component != ".." &&
+        component.size() <= NAME_MAX && path.size() < PATH_MAX &&
+        component.find('\0') == std::string::npos && !component.starts_with(kReservedPrefix))
+      continue;
+    return make_error(
+        ErrorCause::kInvalidArgument,
+        R"(the name {:?} must be a relative path whose components have 1 to {} bytes, are not "." or "..", and do not start with {:?})",
+        path, NAME_MAX, kReservedPrefix);
+  }
+  return {};
+}
+
+}  // namespace
+
+const QueuedFile* Pipeline::find_file(const std::string& path) const {
+  if (const Backlog::Entry* entry = backlog_.find_entry(path)) return &entry->file;
+  const Transfer* transfer = dispatcher_.find_transfer(path);
+  return transfer != nullptr ? &transfer->get_file() : nullptr;
+}
+
+Expected<> Pipeline::check_submitted_path(const std::string& path, std::uint64_t id) const {
+  HAUL_TRY(validate_submitted_path(path));
+  if (is_excluded(context_.config.spool.ignore_list, path, /*is_directory=*/false))
+    return make_error(ErrorCause::kInvalidArgument, "the agent ignores the name {:?}", path);
+  // An earlier submitted file may not have been observed yet.
+  if (find_file(path) != nullptr || submissions_.is_moving(context_.now, path, id) ||
+      (submissions_.has_other_submission(path, id) && !(last_scan_ && is_settled())))
+    return make_error(ErrorCause::kUnavailable, "the spool still has a file {:?}", path);
+  return {};
+}
+
+// A submitted file is finished, and only a rule's own priority may use a reserve.
+const Rule& Pipeline::get_submitted_rule(const control::Submission& submission) {
+  const Rule& base = context_.config.spool.rules.find_rule(submission.path);
+  const std::uint8_t priority = submission.priority.value_or(base.upload_class.priority);
+  Rule& rule = submitted_rules_.try_emplace({&base, priority}, base).first->second;
+  rule.upload_class.priority = priority;
+  rule.upload_class.is_raised =
+      priority == kMaxPriority && base.upload_class.priority < kMaxPriority;
+  rule.follows = false;
+  rule.settle_time = {};
+  return rule;
+}
+
+void Pipeline::forget_missing_submissions(const ScanResult& scan) {
+  if (context_.store.get_state().submissions.empty() || !is_settled()) return;
+  submissions_.forget_missing_files(scan.start_time, [&](const control::Submission& submission) {
+    const QueuedFile* file = find_file(submission.path);
+    if (file != nullptr)
+      return find_submission(context_.store.get_state(), submission.path, file->stat) == nullptr;
+    return scan.has_covered(submission.path) &&
+           !context_.volumes.may_be_on_absent_volume(submission.path) &&
+           !is_excluded(context_.config.spool.ignore_list, submission.path, /*is_directory=*/false);
+  });
+}
+
+Expected<LocalReply> Pipeline::answer_request(const control::PathQuery& query) {
+  return check_submitted_path(query.path, 0).map([] { return LocalReply{}; });
+}
+
+Expected<LocalReply> Pipeline::answer_request(const control::Submission& submission) {
+  HAUL_TRY(check_submitted_path(submission.path, submission.id));
+  return submissions_.add_submission(context_.now, submission).map([] { return LocalReply{}; });
+}
+
+Expected<LocalReply> Pipeline::answer_request(const control::MoveResult& result) {
+  HAUL_TRY(validate_submitted_path(result.path));
+  if (result.is_moved) scanner_.handle_change(result.path, /*is_directory=*/false);
+  return submissions_.finish_move(context_.now, result).map([] { return LocalReply{}; });
+}
+
+Expected<LocalReply> Pipeline::answer_request(const control::SubmissionQuery& query) {
+  const QueuedFile* file = find_file(query.path);
+  return submissions_.is_saved(query).map([&](bool is_saved) {
+    return LocalReply{.is_saved = is_saved,
+                      .blocked_by = file != nullptr && file->is_held() ? "on_request" : ""};
+  });
+}
+
+Expected<LocalReply> Pipeline::answer_request(const control::DrainQuery& query) {
+  if (drains_.start_drain(query.id)) request_scan();
+  const bool is_complete = last_scan_ && !is_full_ && is_settled();
+  LocalReply reply{
+      .drain = drains_.update_drain(
+          query.id, is_complete ? std::optional(last_scan_->start_time) : std::nullopt)};
+  if (const std::optional<Error> error = find_scan_error(); error && reply.drain.is_scanned) {
+    ++reply.drain.blocked_count;
+    reply.drain.files.push_back({error->message, "unreadable"});
+  }
+  return reply;
+}
+
+}  // namespace haul::agent
