@@ -29,5 +29,7 @@ had been idle for its settle time (seed 63004690): that generation had ended, an
 | 64000152, at e4919494 | The agent learned of a new log before the result of an earlier read of the deleted one, and took that for a reused file, which then ranked last | A read counts as evidence only against generations that preceded it |
 | 64000823, at e4919494 | A kill left a header unsynced that gave up the captured bytes. The next start freed them, and a power loss brought back the old header over torn bytes, which were uploaded | A start syncs each capture first |
 | 65000375, at about b205052a | A power loss undid half of the truncation of a saved capture that could not be unlinked, and its zeros were uploaded | Every slot is first marked as erased |
+| 65001583, the same | On FAT, an update within 2 s of the previous write left the stat unchanged, and started no comparison | A notification starts one, and so does each poll within that timestamp |
+| 65001880, the same | On FAT, a log took the record, and so the name, of another rotated log, since both had the stored inode number 0 | That number identifies nothing |
 
-`capture_schedule_test.cc` has a case for each but the first.
+`capture_schedule_test.cc` has a case for each but the first and the last, which is in `state_store_test.cc`.

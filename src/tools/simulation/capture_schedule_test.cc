@@ -218,6 +218,34 @@ TEST_F(SlowSpoolTest, ReplacedLogStaysBehindItsSuccessor) {
   }
 }
 
+class FatSpoolTest : public ClusterFixture, public testing::WithParamInterface<double> {
+ protected:
+  FatSpoolTest()
+      : ClusterFixture({.agents = {{.is_fat = true, .lost_notification_probability = GetParam()}},
+                        .shares_first_truck = true}) {}
+};
+
+// LogChecker reports the loss of the updated byte.
+TEST_P(FatSpoolTest, UpdateThatKeepsTheStatSurvivesATruncation) {
+  SimulatedSpool& spool = get_agent().get_spool();
+  cluster_.run_for(2s - spool.get_system_time() % 2s);
+  Buffer content(20'000, 'a');
+  const InodePtr log = spool.create_file("engine.log", content);
+  ++log->writer_count;
+  cluster_.run_for(1500ms);
+  const upload::FileStat stat = log->stat;
+  content[10'000] = 'b';
+  spool.write_file(*log, content);
+  ASSERT_EQ(log->stat, stat);
+  cluster_.run_for(1s);
+  spool.copy_and_truncate("engine.log", "copy");
+  spool.delete_file("copy");
+  spool.close_writer(log);
+  ASSERT_TRUE(wait_for_uploads()) << get_agent().describe_state();
+}
+
+INSTANTIATE_TEST_SUITE_P(LostNotificationProbability, FatSpoolTest, testing::Values(0.0, 1.0));
+
 class UnwatchedSpoolTest : public ClusterFixture {
  protected:
   UnwatchedSpoolTest()

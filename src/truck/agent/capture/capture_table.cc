@@ -222,10 +222,16 @@ void CaptureTable::read_log(Generation& generation, bool is_poll) {
   }
   if (is_poll)
     generation.next_poll_time = now + (state.is_verified ? kVerifiedPollInterval : kPollInterval);
+  const Duration granularity = get_timestamp_granularity(state.version.stat);
+  const bool may_have_hidden_write =
+      generation.was_written || (is_poll && granularity > kPollInterval &&
+                                 generation.poll_time < generation.version_time + granularity);
+  if (is_poll) generation.poll_time = now;
   // A lease briefly refuses a writer that opens the log with O_NONBLOCK, so it is taken on demand.
   const ReadRequest request{
       .is_poll = is_poll,
       .was_written = std::exchange(generation.was_written, false),
+      .may_have_hidden_write = may_have_hidden_write,
       .may_capture = rule.captures,
       .probes_writers = is_settled || (is_poll && generation.is_rotated()),
       .settled_version = is_settled ? std::optional(state.version) : std::nullopt,

@@ -167,7 +167,8 @@ Expected<> LogReader::update_content(const CaptureSettings& settings, const Read
   state_.suspects_update = header_.is_updated || (is_modified && *size == header_.stat.size) ||
                            (state_.suspects_update && state_.unscanned_size > 0);
   HAUL_TRY(append_bytes(*size, *usable_bytes, /*is_limited=*/true));
-  if (old_size > 0 && (is_modified || (header_.is_updated && request.may_have_dirty_pages))) {
+  if (old_size > 0 && (is_modified || request.may_have_hidden_write ||
+                       (header_.is_updated && request.may_have_dirty_pages))) {
     state_.unscanned_size = header_.captured_size;
   } else if (state_.unscanned_size > 0) {
     state_.unscanned_size += header_.captured_size - old_size;

@@ -22,6 +22,7 @@ struct CaptureSettings {
 struct ReadRequest {
   bool is_poll = false;  // It also checks the path, and searches further in preallocated zeros.
   bool was_written = false;
+  bool may_have_hidden_write = false;  // One within the same timestamp leaves the stat unchanged.
   bool may_capture = true;
   bool probes_writers = false;
   // With `probes_writers`: the source counts as finished if it is closed and has this version.

@@ -168,7 +168,7 @@ std::optional<std::uint64_t> InstanceTable::find_record(const std::string& path,
   for (const std::uint64_t number : followed_numbers_) {
     const FileRecord& record = get_record(number);
     // Without a birth time, any new file may have reused the inode number.
-    if (has_identity(record, stat) && is_available(record) &&
+    if (stat.inode != 0 && has_identity(record, stat) && is_available(record) &&
         (stat.birth_time_ns != 0 || path == record.name || is_rotated_path(path, record.name))) {
       return number;
     }

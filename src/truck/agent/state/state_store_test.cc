@@ -215,6 +215,14 @@ TEST_F(StateStoreTest, SavedFileIsRecognizedUnderTheSuffixOfItsRestoration) {
   EXPECT_EQ(instances.find_record("clip.mp4.1", {.inode = 8, .size = 10}), std::nullopt);
 }
 
+TEST_F(StateStoreTest, LogWithoutAnInodeIsRecognizedOnlyAtItsPath) {
+  InstanceTable instances(*store_);
+  const std::uint64_t number = instances.create_record("engine.log.1");
+  instances.mark_followed(number);
+  EXPECT_EQ(instances.find_record("engine.log.1", {.size = 10}), number);
+  EXPECT_EQ(instances.find_record("engine.log.2", {.size = 10}), std::nullopt);
+}
+
 TEST_F(StateStoreTest, AnotherEpochIsRequestedBeforeTheCounterOverflows) {
   InstanceTable instances(*store_);
   const std::uint64_t number = instances.create_record("log");
