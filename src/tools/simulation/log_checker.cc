@@ -185,9 +185,9 @@ std::optional<std::size_t> LogChecker::find_lost_byte(const FileInstance& instan
 bool LogChecker::was_finished(const FileInstance& instance) const {
   const std::vector<State>& states = logs_.at(instance.number).states;
   for (std::size_t index = states.size() - 1; index > 0; --index) {
-    if (has_saved_bytes(instance, states[index].content)) return false;
     if (states[index].time - states[index - 1].time >= timing_.settle_time &&
-        has_saved_bytes(instance, states[index - 1].content))
+        has_saved_bytes(instance, states[index - 1].content) &&
+        !has_saved_bytes(instance, states[index].content))
       return true;
   }
   return false;
