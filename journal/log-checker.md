@@ -33,3 +33,6 @@ had been idle for its settle time (seed 63004690): that generation had ended, an
 | 65001880, the same | On FAT, a log took the record, and so the name, of another rotated log, since both had the stored inode number 0 | That number identifies nothing |
 
 `capture_schedule_test.cc` has a case for each but the first and the last, which is in `state_store_test.cc`.
+
+**A wrong fix.** That of 64000152 first counted a rotated file that was found late as a successor. The live log then had no order, and earlier generations completed after it
+(seed 67001247). Only that seed, replayed with and without the correction, has checked it.

@@ -136,7 +136,8 @@ void CaptureTable::add_gap_record(Generation& generation) {
 bool CaptureTable::has_successor(const Generation& generation) const {
   const CaptureHeader& header = generation.get_header();
   return std::ranges::any_of(generations_, [&](const Generation& other) {
-    return other.get_header().name == header.name && other.get_header().number > header.number;
+    return other.get_header().name == header.name && other.get_header().number > header.number &&
+           !other.get_header().has_unknown_order;
   });
 }
 
