@@ -21,6 +21,7 @@ from harness.export_checks import write_files
 from harness.generated_fleet import DAY_S, GeneratedTruck, generate_healthy_trucks, start_fleet
 from harness.ingest_tier import IngestTier, list_uploads
 from harness.monitoring import MonitoredServer
+from harness.policy import add_hold, set_retention
 from harness.s3_stub import S3Stub
 from harness.uploads import open_route
 
@@ -165,6 +166,19 @@ def test_names_stay_text_and_every_saved_file_is_reachable(testbed, browser):
     browser.click_element("#saved-files a", "Download")
     wait_until(lambda: [path.read_bytes() for path in browser.download_directory.glob("[!.]*")
                         if path.suffix != ".crdownload"] == [last_path.read_bytes()], "the file")
+
+
+def test_shows_holds_and_retention_rules(testbed, browser):
+    [server] = IngestTier(testbed, "").servers
+    browser.driver.get(start_console(server)[1])
+    browser.click_element("nav a", "Holds")
+    browser.wait_for_text("#hold-list", "No file is held")
+    add_hold(server, MARKUP, "--prefix", "video/", "--since", "2027-01-08T14:00Z")
+    set_retention(server, 'rule = [{pattern = "*.mp4", max_age = "30d"}]', "--yes")
+    browser.wait_for_text("#retention-rules", "30d")
+    browser.wait_for_text("#hold-list", "video/")
+    assert browser.list_texts("#hold-list td")[:4] == [
+        MARKUP, "truck-1", "video/", "2027-01-08 14:00:00"]
 
 
 def test_empty_fleet_and_servers_that_are_down(testbed, browser):

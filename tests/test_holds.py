@@ -11,7 +11,8 @@ import pytest
 from harness import wait_until
 from harness.admin_api import call_api, send_request
 from harness.erasure import list_names, run_erase
-from harness.export_checks import check_downloads, export_files, make_config, write_files
+from harness.export_checks import (
+    check_downloads, export_files, make_config, wait_for_eviction, write_files)
 from harness.export_targets import DirectoryTarget
 from harness.ingest_tier import IngestTier, list_uploads
 from harness.policy import add_hold, list_holds, rebuild_from_archive, remove_upload
@@ -106,6 +107,17 @@ def test_holds_and_releases_survive_a_restore_and_a_rebuild(testbed, server_coun
         assert [hold["case"] for hold in list_holds(server)] == ["new"]
         assert remove_upload(server, list_uploads(server)[0]).returncode == 1
         check_downloads(server, files)
+
+
+def test_hold_reaches_an_archive_that_is_configured_later(testbed):
+    tier = IngestTier(testbed, "")
+    tier.send_files(list(write_files(testbed, {"clip": 10})))
+    add_hold(tier.servers[0], "early")
+    tier.restart_with_config(make_config(DirectoryTarget(testbed)))
+    wait_for_eviction(tier)
+    assert tier.servers[0].run_admin("archive verify").returncode == 0
+    rebuild_from_archive(tier)
+    assert [hold["case"] for hold in list_holds(tier.servers[0])] == ["early"]
 
 
 def test_needs_the_archive_to_add_a_hold_and_to_delete_after_a_start(testbed, s3):

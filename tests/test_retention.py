@@ -8,10 +8,12 @@ import pytest
 from harness import wait_until
 from harness.admin_api import call_api, send_request
 from harness.erasure import list_names
-from harness.export_checks import check_target, export_files, make_config, write_files
-from harness.export_targets import DirectoryTarget, WebhookReceiver
+from harness.export_checks import (
+    check_downloads, check_target, export_files, make_config, write_files)
+from harness.export_targets import PREFIX, DirectoryTarget, WebhookReceiver
 from harness.ingest_tier import IngestTier, list_uploads
 from harness.policy import add_hold, rebuild_from_archive, remove_upload, set_retention
+from harness.s3_proxy import S3Proxy
 
 RULES = """
 [[rule]]
@@ -69,6 +71,38 @@ def test_deletes_what_the_first_matching_rule_selects_unless_it_is_held(
                                   if path.name in ("incident.mp4", "log")})
 
 
+@pytest.mark.parametrize("versioning", [None, "Enabled", "Suspended", "unreadable"])
+def test_deletes_many_objects_with_few_requests(testbed, s3, versioning):
+    def set_versioning(status):
+        s3.client.put_bucket_versioning(Bucket="plain", VersioningConfiguration={"Status": status})
+
+    proxy, requests = S3Proxy(s3), []
+    s3.client.create_bucket(Bucket="plain")
+    if versioning in ("Enabled", "Suspended"):
+        set_versioning("Enabled")
+    tier = IngestTier(testbed, s3.get_config(bucket="plain").replace(s3.url, proxy.url))
+    kept_files = export_files(tier, {"clip-100.log": 10}, seed=1000)
+    export_files(tier, {f"clip-{index:03}.mp4": 10 for index in range(400)})
+    s3.client.put_object(Bucket="plain", Body=b"another version",
+                         Key=PREFIX + list_uploads(tier.servers[0])[200]["export_key"])
+    if versioning == "Suspended":
+        set_versioning(versioning)
+
+    def count_request(method, path):
+        requests.append(method)
+        return versioning == "unreadable" and "versions=" in path
+
+    wait_until(lambda: min(upload.get("proven_age_ms", 0) for upload in call_api(
+        tier.servers[0], "/v1/uploads", {"hidden": 1})["uploads"]) > 4000, "twice the max_age")
+    proxy.is_denied = count_request
+    assert set_retention(tier.servers[0], RULES, *APPLY).returncode == 0
+    tier.wait_for_metric("retention_deleted_uploads_total", 400)
+    assert versioning == "Suspended" or len(requests) < 400
+    check_downloads(tier.servers[0], kept_files)
+    page = s3.client.list_object_versions(Bucket="plain", Prefix=PREFIX + "truck")
+    assert len(page["Versions"]) == 1 and "DeleteMarkers" not in page
+
+
 def test_keeps_a_file_for_its_age_and_continues_without_the_first_replica(testbed):
     tier = IngestTier(testbed, "", 3)
     assert set_retention(tier.servers[0], RULES.replace("2s", "5s"), *APPLY).returncode == 0
@@ -79,6 +113,21 @@ def test_keeps_a_file_for_its_age_and_continues_without_the_first_replica(testbe
     wait_until(lambda: tier.sum_metric("retention_deleted_uploads_total") > 0, "a deletion")
     assert time.monotonic() - start_time >= 5
     wait_for_names(tier.servers[0])
+
+
+def test_rules_and_holds_reach_versions_in_catalog_segments(testbed):
+    target = DirectoryTarget(testbed)
+    tier = IngestTier(testbed, make_config(target, 'catalog_delay = "1s"'), 3)
+    server = tier.servers[0]
+    files = export_files(tier, {"held.mp4": 10, "old.mp4": 20})
+    tier.wait_for_metric("exported_uploads", 0)
+    assert add_hold(server, "case-1", "--prefix", "held")["version_count"] == 1
+    assert set_retention(server, RULES, *APPLY).returncode == 0
+    wait_for_names(server, "held.mp4")
+    tier.wait_for_metric("retention_deleted_uploads_total", 1)
+    rebuild_from_archive(tier)
+    assert remove_upload(server, list_uploads(server)[0]).returncode == 1
+    check_target(target, server, {path: files[path] for path in files if path.name == "held.mp4"})
 
 
 def test_rules_and_their_end_survive_a_rebuild(testbed):

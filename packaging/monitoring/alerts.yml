@@ -88,6 +88,13 @@ groups:
         annotations:
           summary: "{{ $labels.instance }} cannot deliver completion events; `haul status` shows the error."
           description: "Correct the cause. The server retries until it succeeds."
+      - alert: HaulRetentionFailing
+        expr: haul_retention_failing == 1
+        for: 15m
+        labels: {severity: warning}
+        annotations:
+          summary: "{{ $labels.instance }} cannot delete expired files; `haul status` shows the error."
+          description: "Correct the cause. The server retries until it succeeds."
       - alert: HaulExportDelayed
         expr: haul_unexported_age_seconds > 3600
         for: 5m

@@ -100,6 +100,7 @@ tests:
       - {series: 'haul_config_last_reload_successful{instance="bad"}', values: 0x12}
       - {series: 'haul_export_failing{instance="bad"}', values: 1x12}
       - {series: 'haul_export_failing{instance="good"}', values: 0x12}
+      - {series: 'haul_retention_failing{instance="bad"}', values: 1x12}
       - {series: 'haul_webhook_failing{instance="bad"}', values: 1x12}
       - {series: 'haul_unexported_age_seconds{instance="bad"}', values: 4000x12}
       - {series: 'haul_unexported_age_seconds{instance="good"}', values: 240x12}
@@ -116,4 +117,4 @@ tests:
     promql_expr_test:
       - expr: count by (instance) (ALERTS{alertstate="firing"})
         eval_time: 1h
-        exp_samples: [{labels: '{instance="bad"}', value: 19}]
+        exp_samples: [{labels: '{instance="bad"}', value: 20}]

@@ -120,8 +120,8 @@ Option& Option::require() {
   return *this;
 }
 
-Option& Option::separate_by_spaces() {
-  option_->delimiter('\0')->allow_extra_args(true);
+Option& Option::allow_several_values() {
+  option_->allow_extra_args(true);
   return *this;
 }
 

@@ -35,8 +35,8 @@ class Option {
  public:
   explicit Option(CLI::Option* option) : option_(option) {}
   Option& require();
-  // For a vector of names, which may contain commas.
-  Option& separate_by_spaces();
+  // For a vector: takes all arguments up to the next option.
+  Option& allow_several_values();
   Option& set_choices(const std::vector<std::string>& choices);
   Option& set_range(double minimum, double maximum);
   // For a list whose values may contain commas.

@@ -1,6 +1,7 @@
 // haul hold add|list|release
 #include <nlohmann/json.hpp>
 
+#include "admin/client/client_pool.h"
 #include "admin/client/json_fields.h"
 #include "base/text.h"
 #include "cli/admin_options.h"
@@ -12,6 +13,8 @@ namespace {
 using admin::Client;
 using admin::format_field;
 using admin::Json;
+
+constexpr std::size_t kConnectionCount = 32;
 
 struct Arguments {
   std::optional<std::string> case_id;
@@ -57,15 +60,19 @@ Expected<> add_holds(Client& client, const Arguments& arguments) {
     requests.back().emplace("truck", truck);
     HAUL_TRY(admin::parse_hold_request(requests.back()));
   }
+  std::vector<Expected<std::string>> responses(requests.size());
+  admin::ClientPool(client, kConnectionCount)
+      .run_jobs(requests.size(), [&](Client& connection, std::size_t index) {
+        responses[index] = connection.send_request("POST", admin::kHoldsPath, requests[index]);
+      });
   Expected<> outcome;
-  for (const admin::QueryParameters& parameters : requests) {
-    const std::string& truck = parameters.find("truck")->second;
-    const Expected<> result = Client::read_json(
-        client.send_request("POST", admin::kHoldsPath, parameters), [&](Json response) {
-          response["truck"] = truck;
-          return write_output(arguments.is_json ? dump_json(response) + '\n'
-                                                : describe_addition(truck, response));
-        });
+  for (std::size_t index = 0; index < responses.size(); ++index) {
+    const std::string& truck = arguments.trucks[index];
+    const Expected<> result = Client::read_json(responses[index], [&](Json response) {
+      response["truck"] = truck;
+      return write_output(arguments.is_json ? dump_json(response) + '\n'
+                                            : describe_addition(truck, response));
+    });
     if (result) continue;
     outcome =
         make_error(result.error().cause, "{}truck {:?} may not be held: {}",
@@ -116,7 +123,8 @@ void add_commands(Command& root) {
       .set_value_name("ID");
   add.add_option("--truck", &arguments->trucks, "The trucks whose files are held")
       .require()
-      .separate_by_spaces()
+      .disable_splitting()
+      .allow_several_values()
       .set_value_name("NAME");
   add.add_option("--prefix", &arguments->name_prefix, "Only names that start with this text");
   add.add_option("--since", &arguments->since, "Only recordings that end at or after this time")

@@ -51,7 +51,10 @@ class S3Proxy:
             def log_message(self, *arguments: Any) -> None:
                 pass
 
-        server = http.server.ThreadingHTTPServer(("127.0.0.1", 0), Handler)
+        class ProxyServer(http.server.ThreadingHTTPServer):
+            request_queue_size = 1024
+
+        server = ProxyServer(("127.0.0.1", 0), Handler)
         self.url = f"http://127.0.0.1:{server.server_port}"
         threading.Thread(target=server.serve_forever, args=[0.05], daemon=True).start()
         target.testbed.callback(server.server_close)

@@ -34,7 +34,8 @@ constexpr Duration kReadRetryPeriod = 40s;
 constexpr std::string_view kApiPrefix = "api";
 // The page may call only these operations directly. It cannot remove a file or configure a truck.
 constexpr std::array kForwardedOperations{
-    "GET /v1/upload",   "GET /v1/uploads",   "GET /v1/spool",     "POST /v1/spool/refresh",
+    "GET /v1/holds",    "GET /v1/retention", "GET /v1/upload",
+    "GET /v1/uploads",  "GET /v1/spool",     "POST /v1/spool/refresh",
     "GET /v1/requests", "POST /v1/requests", "DELETE /v1/request"};
 constexpr std::string_view kPagePolicy =
     "default-src 'none'; script-src 'self'; style-src 'self'; connect-src 'self'; "

@@ -84,7 +84,9 @@ class Archive {
   virtual void delete_lockable_objects(Version version, Callback<ObjectDeletion> callback) = 0;
   // Called after the commit of a tombstone. Writes its manifest, reads the versions again, and
   // deletes the objects that no tombstone keeps. Returns the keys of those that one does.
-  virtual void delete_objects(upload::VersionKey key,
+  // With `is_sole_version`, the caller has read `version` after that commit, and no other of its
+  // name.
+  virtual void delete_objects(Version version, bool is_sole_version,
                               Callback<std::vector<std::string>> callback) = 0;
   virtual void list_cataloged(SegmentQuery query, Callback<SegmentPage> callback) = 0;
   // `keys` ascend, and are of the root's truck.

@@ -135,10 +135,17 @@ class StoreExporter final : public Exporter {
     exporter::delete_lockable_objects(context_, std::move(version), std::move(callback));
   }
 
-  void delete_objects(upload::VersionKey key,
+  void delete_objects(catalog::Version version, bool is_sole_version,
                       Callback<std::vector<std::string>> callback) override {
-    if (context_.target) return purge_version(context_, manifests_, key, {}, std::move(callback));
-    read_committed_version(context_.coordinator, key, {},
+    if (context_.target && is_sole_version) {
+      return purge_committed_version(context_, manifests_, {std::move(version)},
+                                     std::move(callback));
+    }
+    if (context_.target) {
+      return purge_version(context_, manifests_, version.key, version.state.seal,
+                           std::move(callback));
+    }
+    read_committed_version(context_.coordinator, version.key, {},
                            [callback](const Expected<CommittedVersion>& committed) {
                              if (!committed) return callback(make_unexpected(committed.error()));
                              const storage::UploadState& state = committed->version.state;

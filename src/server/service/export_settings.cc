@@ -1,5 +1,7 @@
 #include "server/service/export_settings.h"
 
+#include "server/exporter/core/target.h"
+
 #include <absl/strings/ascii.h>
 #include <absl/strings/match.h>
 
@@ -110,7 +112,7 @@ void read_export_config(config::Table table, exporter::ExportConfig& config) {
   table.read("trust_directory", config.trust_directory);
   table.read("partial_idle_time", config.partial_idle_time, 1s);
   table.read("concurrency", config.concurrency, 1, 256);
-  table.read_byte_count("part_size", config.part_bytes, 5 * kMebibyte, 5 * kGibibyte);
+  table.read_byte_count("part_size", config.part_bytes, exporter::kMinPartSize, 5 * kGibibyte);
   table.read("rebuild_index", config.rebuild_index);
   if (table.has_key("catalog_delay"))
     table.read("catalog_delay", config.catalog_delay.emplace(), 0s);

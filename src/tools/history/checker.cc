@@ -315,7 +315,9 @@ class Checker {
                            offset_report.offset,
                            describe({upload.interval.invoked_at, offset_report.received_at})));
       }
-      highest.minimum = std::max(highest.minimum, offset_report.offset);
+      // The commits after a permitted fall continue from there.
+      highest.minimum =
+          may_fall ? offset_report.offset : std::max(highest.minimum, offset_report.offset);
     }
   }
 

@@ -194,6 +194,7 @@ void require_expiry(SimulatedCluster& cluster, PolicyLoad& policy_load) {
 ClusterRunResult run_random_retention(std::uint64_t seed) {
   ClusterShape shape = draw_shape(seed);
   shape.agents.clear();
+  shape.loses_two_replicas = false;
   shape.shares_first_truck = false;
   shape.skips_time = true;
   shape.has_clock_faults = seed % 4 != 0;

@@ -4,6 +4,7 @@ import {callApi, createLoader, startPolling} from "./client.js";
 import {createNotice, setChildren} from "./elements.js";
 import {createFleetView} from "./fleet_view.js";
 import {formatCount, formatDuration} from "./format.js";
+import {createHoldsView} from "./holds_view.js";
 import {createServersView, listServers} from "./servers_view.js";
 import {createTruckView} from "./truck_view.js";
 
@@ -11,7 +12,8 @@ const POLL_INTERVAL_MS = 2000;
 const LOADING_POLL_INTERVAL_MS = 50;
 const MAX_CURRENT_AGE_S = 60;
 // Each returns {title, elements}, and optionally getFleetParameters() and showFleet(fleet).
-const VIEW_FACTORIES = new Map([["#truck", createTruckView], ["#servers", createServersView]]);
+const VIEW_FACTORIES = new Map([
+  ["#truck", createTruckView], ["#holds", createHoldsView], ["#servers", createServersView]]);
 
 function listNotices(fleet) {
   const age = fleet.status ? `The fleet is shown as it was ${formatDuration(fleet.age_seconds)} ago.` : "";
@@ -51,7 +53,7 @@ function openView() {
 
   document.title = `${view.title} – haul`;
   for (const link of document.querySelectorAll("nav a")) {
-    link.ariaCurrent = link.hash === (route === "#servers" ? route : "#fleet");
+    link.ariaCurrent = link.hash === (["#holds", "#servers"].includes(route) ? route : "#fleet");
   }
   document.querySelector("dialog").close();
   document.querySelector("main").replaceChildren(...view.elements);

@@ -14,6 +14,7 @@ using Holds = std::vector<Hold>;
 // Longer than the first replica's takeover, and shorter than a client's timeout.
 constexpr Duration kDecisionTimeout = 10s;
 constexpr Duration kPollInterval = 100ms;
+constexpr std::size_t kMaxConcurrentReleaseCount = 512;
 
 class HoldAddition : public std::enable_shared_from_this<HoldAddition> {
  public:
@@ -107,16 +108,23 @@ class HoldAddition : public std::enable_shared_from_this<HoldAddition> {
   TimePoint expiry_time_;
 };
 
-void write_releases(Context& context, const Holds& holds, const Callback<Holds>& callback) {
-  const auto result = std::make_shared<Expected<Holds>>(holds);
+// From `first_index` on, a bounded number at a time.
+void write_releases(Context& context, const std::shared_ptr<Holds>& holds, std::size_t first_index,
+                    const Callback<Holds>& callback) {
+  if (first_index == holds->size()) return callback(std::move(*holds));
+  const std::size_t count = std::min(holds->size() - first_index, kMaxConcurrentReleaseCount);
+  const auto result = std::make_shared<Expected<>>();
   const auto release_hold = [&](std::size_t index, const std::function<void()>& finish_step) {
-    write_policy_record(context, make_hold_key(holds[index]), "",
+    write_policy_record(context, make_hold_key((*holds)[first_index + index]), "",
                         [result, finish_step](const Expected<std::uint64_t>& revision) {
                           if (!revision) *result = make_unexpected(revision.error());
                           finish_step();
                         });
   };
-  Join::run_steps(context, holds.size(), release_hold, [result, callback] { callback(*result); });
+  Join::run_steps(context, count, release_hold, [=, &context] {
+    if (!*result) return callback(make_unexpected(result->error()));
+    write_releases(context, holds, first_index + count, callback);
+  });
 }
 
 }  // namespace
@@ -140,7 +148,7 @@ void QuorumPolicy::release_holds(std::string case_id, Callback<Holds> callback) 
         if (holds->empty()) {
           return callback(make_error(ErrorCause::kNotFound, "case {:?} has no hold", case_id));
         }
-        write_releases(context_, *holds, callback);
+        write_releases(context_, std::make_shared<Holds>(std::move(*holds)), 0, callback);
       });
 }
 

@@ -14,7 +14,8 @@ constexpr Duration kRulesPollInterval = 2s;
 constexpr int kPassIntervalDivisor = 100;
 constexpr Duration kMaxPassInterval = 6h;
 constexpr Duration kRetryInterval = 1min;
-constexpr std::size_t kMaxRunningTruckCount = 8;
+// Of one truck or several. Each is listed while the deletions of the previous ones run.
+constexpr std::size_t kMaxRunningPageCount = 4;
 
 Duration compute_pass_interval(const catalog::RetentionRules& rules) {
   Duration interval = kMaxPassInterval;
@@ -60,7 +61,7 @@ void RetentionScan::handle_rules(Expected<catalog::RetentionRules> rules) {
   if (basis == pass_basis_ && uptime < next_pass_uptime_) return;
   pass_basis_ = std::move(basis);
   pass_ = {std::move(*rules), uptime};
-  find_next_truck();
+  advance_pass();
 }
 
 // Only those that precede this server in a replica set.
@@ -83,14 +84,26 @@ bool RetentionScan::is_responsible(const std::string& truck) const {
   return false;
 }
 
+void RetentionScan::advance_pass() {
+  Pass& pass = *pass_;
+  if (pass.rules.revision != latest_revision_) {
+    pass.waiting_pages.clear();
+    pass.has_found_all_trucks = true;
+  }
+  while (pass.running_page_count < kMaxRunningPageCount && !pass.waiting_pages.empty()) {
+    ++pass.running_page_count;
+    context_.post_event([this, page = std::move(pass.waiting_pages.front())] {
+      scan_page(page.first, page.second);
+    });
+    pass.waiting_pages.pop_front();
+  }
+  if (pass.is_seeking || !pass.waiting_pages.empty()) return;
+  if (!pass.has_found_all_trucks) return find_next_truck();
+  if (pass.running_page_count == 0) finish_pass();
+}
+
 void RetentionScan::find_next_truck() {
   Pass& pass = *pass_;
-  if (pass.is_seeking) return;
-  if (pass.has_found_all_trucks || pass.rules.revision != latest_revision_) {
-    if (pass.running_truck_count == 0) finish_pass();
-    return;
-  }
-  if (pass.running_truck_count >= kMaxRunningTruckCount) return;
   pass.is_seeking = true;
   auto handle_page = [this, &pass](const Expected<storage::ScanPage>& page) {
     pass.is_seeking = false;
@@ -99,25 +112,21 @@ void RetentionScan::find_next_truck() {
       const std::string& truck = page->records.front().key.truck;
       // No name of a truck sorts between it and this one.
       pass.after = VersionKey{truck + '\1'};
-      if (is_responsible(truck)) {
-        ++pass.running_truck_count;
-        context_.post_event([this, truck] { scan_page(truck, {}); });
-      }
+      if (is_responsible(truck)) pass.waiting_pages.emplace_back(truck, std::nullopt);
     } else {
       pass.after = page ? page->next : std::nullopt;
       pass.has_found_all_trucks = !pass.after;
     }
-    find_next_truck();
+    advance_pass();
   };
   context_.store.scan_records({.after = pass.after, .limit = 1},
                               context_.defer_callback(std::move(handle_page)));
 }
 
 void RetentionScan::scan_page(const std::string& truck, std::optional<VersionKey> after) {
-  const auto finish_page = [this, truck](const std::optional<VersionKey>& next) {
-    if (next && pass_->rules.revision == latest_revision_) return scan_page(truck, next);
-    --pass_->running_truck_count;
-    find_next_truck();
+  const auto finish_page = [this] {
+    --pass_->running_page_count;
+    advance_pass();
   };
   const auto select_goal = [](const VersionKey&, const UploadState& state) {
     return state.is_live() && !state.has_pending_intent() ? std::optional(SyncGoal::kState)
@@ -129,13 +138,14 @@ void RetentionScan::scan_page(const std::string& truck, std::optional<VersionKey
   list_page(
       context_,
       {.truck = truck, .after = std::move(after), .limit = storage::kMaxPageSize, .filter = filter},
-      select_goal, [this, finish_page](Expected<VersionPage> page) {
+      select_goal, [this, truck, finish_page](Expected<VersionPage> page) {
         if (!page || page->history_error) {
           pass_->failure = page ? *page->history_error : page.error();
-          return context_.post_event(std::bind_front(finish_page, std::nullopt));
+          return finish_page();
         }
-        auto callback = std::bind_front(finish_page, page->next);
-        delete_expired_versions(std::move(*page), std::move(callback));
+        if (page->next) pass_->waiting_pages.emplace_back(truck, page->next);
+        delete_expired_versions(std::move(*page), finish_page);
+        advance_pass();
       });
 }
 

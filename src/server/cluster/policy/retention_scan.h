@@ -1,6 +1,9 @@
 // Applies the retention rules. Each truck is scanned by the first of its replicas that answers.
 #pragma once
 
+#include <deque>
+#include <tuple>
+
 #include "server/catalog/policy.h"
 #include "server/cluster/core/catch_up_state.h"
 #include "server/cluster/quorum/deletion.h"
@@ -26,7 +29,9 @@ class RetentionScan {
     catalog::RetentionRules rules;
     Duration start_uptime{};
     std::optional<VersionKey> after;
-    std::size_t running_truck_count = 0;
+    std::deque<std::pair<std::string, std::optional<VersionKey>>>
+        waiting_pages;  // Truck and cursor.
+    std::size_t running_page_count = 0;
     bool is_seeking = false;
     bool has_found_all_trucks = false;
     std::optional<Error> failure;
@@ -35,6 +40,7 @@ class RetentionScan {
   void handle_rules(Expected<catalog::RetentionRules> rules);
   [[nodiscard]] bool is_responsible(const std::string& truck) const;
   [[nodiscard]] std::vector<ServerId> list_silent_servers() const;
+  void advance_pass();
   void find_next_truck();
   void scan_page(const std::string& truck, std::optional<VersionKey> after);
   void delete_expired_versions(VersionPage page, std::function<void()> callback);

@@ -2,6 +2,7 @@
 
 #include <fmt/ranges.h>
 
+#include "server/cluster/quorum/durable_state.h"
 #include "server/cluster/quorum/join.h"
 #include "server/cluster/quorum/map_confirmation.h"
 #include "server/cluster/quorum/policy_records.h"
@@ -23,6 +24,7 @@ class Deletion : public std::enable_shared_from_this<Deletion> {
         proposals_(std::move(proposals)),
         is_takeover_(is_takeover),
         results_(proposals_.size()),
+        is_sole_version_(proposals_.size()),
         callback_(std::move(callback)) {}
 
   // An attempt that a later map commits early may have reached the replicas during their read.
@@ -168,7 +170,7 @@ class Deletion : public std::enable_shared_from_this<Deletion> {
   }
 
   // Every tombstone precedes the first purge, since the versions may share a key.
-  void commit_tombstones() { run_steps(&Deletion::commit_tombstone, &Deletion::purge_versions); }
+  void commit_tombstones() { run_steps(&Deletion::commit_tombstone, &Deletion::read_tombstones); }
 
   void commit_tombstone(std::size_t index, const StepCallback& finish_step) {
     RemovalProposal& proposal = proposals_[index];
@@ -202,6 +204,29 @@ class Deletion : public std::enable_shared_from_this<Deletion> {
     }
   }
 
+  // One read of the batch spares the purge of most versions a read of its own.
+  void read_tombstones() {
+    if (context_.archive == nullptr || proposals_.size() == 1) return purge_versions();
+    read_checked_names(context_, proposals_.front().key, proposals_.back().key,
+                       [self = shared_from_this()](Expected<std::vector<ListedVersion>> versions) {
+                         if (versions) self->find_sole_versions(*versions);
+                         self->purge_versions();
+                       });
+  }
+
+  void find_sole_versions(std::vector<ListedVersion>& versions) {
+    const auto get_name = [](const ListedVersion& version) -> const std::string& {
+      return version.key.name;
+    };
+    for (std::size_t index = 0; index < proposals_.size(); ++index) {
+      RemovalProposal& proposal = proposals_[index];
+      const auto namesakes = std::ranges::equal_range(versions, proposal.key.name, {}, get_name);
+      is_sole_version_[index] = namesakes.size() == 1 && namesakes.front().key == proposal.key &&
+                                namesakes.front().committed.state.is_removed();
+      if (is_sole_version_[index]) proposal.state = std::move(namesakes.front().committed.state);
+    }
+  }
+
   void purge_versions() { run_steps(&Deletion::purge_version, &Deletion::report_results); }
 
   void purge_version(std::size_t index, const StepCallback& finish_step) {
@@ -212,7 +237,8 @@ class Deletion : public std::enable_shared_from_this<Deletion> {
       finish_step();
     };
     if (context_.archive != nullptr) {
-      return context_.archive->delete_objects(proposals_[index].key,
+      return context_.archive->delete_objects({proposals_[index].key, proposals_[index].state},
+                                              is_sole_version_[index],
                                               context_.defer_callback(store_result));
     }
     std::vector<std::string> kept_keys;
@@ -235,6 +261,7 @@ class Deletion : public std::enable_shared_from_this<Deletion> {
   Proposals proposals_;
   const bool is_takeover_;
   DeletionResults results_;
+  std::vector<bool> is_sole_version_;  // Of its name, by a read after the tombstone.
   std::function<void(const DeletionResults&)> callback_;
   std::size_t first_checked_index_ = 0;
   bool may_have_locks_ = true;

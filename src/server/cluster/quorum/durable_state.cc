@@ -3,6 +3,19 @@
 #include <algorithm>
 
 namespace haul::cluster {
+namespace {
+
+ListRequest make_range_request(const VersionKey& first_key, const VersionKey& last_key) {
+  ListRequest request{.truck = first_key.truck};
+  if (first_key.name == last_key.name) {
+    request.name = first_key.name;
+  } else {
+    request.after = storage::make_reservation_key(first_key.truck, first_key.name);
+  }
+  return request;
+}
+
+}  // namespace
 
 void write_durable_state(Context& context, const VersionKey& key, const UploadState& state,
                          Callback<UploadState> callback) {
@@ -46,13 +59,6 @@ void visit_checked_pages(Context& context, ListRequest request, std::optional<Ve
 
 void read_checked_versions(Context& context, const std::vector<VersionKey>& keys,
                            Callback<std::vector<ListedVersion>> callback) {
-  const VersionKey& first_key = keys.front();
-  ListRequest request{.truck = first_key.truck};
-  if (first_key.name == keys.back().name) {
-    request.name = first_key.name;
-  } else {
-    request.after = storage::make_reservation_key(first_key.truck, first_key.name);
-  }
   const auto versions = std::make_shared<std::vector<ListedVersion>>();
   for (const VersionKey& key : keys) versions->push_back({key});
   const auto select_goal = [versions](const VersionKey& key, const UploadState&) {
@@ -66,10 +72,26 @@ void read_checked_versions(Context& context, const std::vector<VersionKey>& keys
           std::move(version.committed);
     }
   };
-  visit_checked_pages(context, std::move(request), keys.back(), select_goal, store_versions,
+  visit_checked_pages(context, make_range_request(keys.front(), keys.back()), keys.back(),
+                      select_goal, store_versions,
                       [versions, callback = std::move(callback)](const Expected<>& result) {
                         callback(result.map([&] { return std::move(*versions); }));
                       });
+}
+
+void read_checked_names(Context& context, const VersionKey& first_key, VersionKey last_key,
+                        Callback<std::vector<ListedVersion>> callback) {
+  last_key.upload_id.fill(UINT8_MAX);
+  const auto versions = std::make_shared<std::vector<ListedVersion>>();
+  visit_checked_pages(
+      context, make_range_request(first_key, last_key), last_key,
+      [](const VersionKey&, const UploadState&) { return SyncGoal::kState; },
+      [versions](VersionPage& page) {
+        std::ranges::move(page.versions, std::back_inserter(*versions));
+      },
+      [versions, callback = std::move(callback)](const Expected<>& result) {
+        callback(result.map([&] { return std::move(*versions); }));
+      });
 }
 
 }  // namespace haul::cluster

@@ -56,14 +56,15 @@ void TestArchive::write_state(
   });
 }
 
-void TestArchive::delete_objects(upload::VersionKey key,
+void TestArchive::delete_objects(catalog::Version version, bool /*is_sole_version*/,
                                  Callback<std::vector<std::string>> callback) {
   if (content_.fails_deletions) {
     return callback(make_error(ErrorCause::kUnavailable, "the archive deletes nothing"));
   }
   callback(check_availability().map([&] {
-    std::erase_if(content_.objects,
-                  [&](const auto& object) { return object.first.starts_with(key.name + "@"); });
+    std::erase_if(content_.objects, [&](const auto& object) {
+      return object.first.starts_with(version.key.name + "@");
+    });
     return std::vector<std::string>();
   }));
 }

@@ -46,7 +46,7 @@ class TestArchive final : public catalog::Archive {
                                storage::Callback<catalog::ObjectDeletion> callback) override {
     callback(make_error(ErrorCause::kFailed, "this archive has no locks"));
   }
-  void delete_objects(upload::VersionKey key,
+  void delete_objects(catalog::Version version, bool is_sole_version,
                       storage::Callback<std::vector<std::string>> callback) override;
   void list_cataloged(catalog::SegmentQuery /*query*/,
                       storage::Callback<catalog::SegmentPage> callback) override {

@@ -1,6 +1,8 @@
 // What the exporter's parts share.
 #pragma once
 
+#include <set>
+
 #include "server/exporter/core/archive_state.h"
 #include "server/exporter/core/environment.h"
 #include "server/exporter/core/location.h"
@@ -58,6 +60,7 @@ struct Context {
   storage::JobQueue jobs;
   MemoryBudget memory;
   ExportStatistics statistics;
+  std::multiset<upload::VersionKey> purged_keys;  // Of the purges that are running.
   LossReporter losses{coordinator, statistics.lost_object_count};
   ArchiveState archive{coordinator, hash_location(config)};
 };

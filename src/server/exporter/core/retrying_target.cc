@@ -94,6 +94,16 @@ void RetryingTarget::delete_object(std::string key, Callback<> callback) {
                      std::move(callback), kTryCount);
 }
 
+void RetryingTarget::delete_small_object(std::string key, Callback<> callback) {
+  send_request<void>(std::bind_front(&Target::delete_small_object, &target_, std::move(key)),
+                     std::move(callback), kTryCount);
+}
+
+void RetryingTarget::list_rare_objects(std::string prefix, Callback<KeyPage> callback) {
+  send_request<KeyPage>(std::bind_front(&Target::list_rare_objects, &target_, std::move(prefix)),
+                        std::move(callback), kTryCount);
+}
+
 void RetryingTarget::check_lock(const std::string& key,
                                 const Callback<catalog::LockStatus>& callback) {
   send_request<catalog::LockStatus>(std::bind_front(&Target::check_lock, &target_, key), callback,

@@ -26,6 +26,8 @@ class RetryingTarget final : public Target, public Task {
                            const ProgressObserver& observer,
                            Callback<ObjectRange> callback) override;
   void delete_object(std::string key, Callback<> callback) override;
+  void delete_small_object(std::string key, Callback<> callback) override;
+  void list_rare_objects(std::string prefix, Callback<KeyPage> callback) override;
   [[nodiscard]] bool may_have_locks() const override { return target_.may_have_locks(); }
   void check_lock(const std::string& key, const Callback<catalog::LockStatus>& callback) override;
   void list_objects(std::string prefix, std::string after, Callback<KeyPage> callback) override;

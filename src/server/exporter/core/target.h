@@ -14,6 +14,9 @@ namespace haul::exporter {
 using catalog::ProgressObserver;
 using storage::Callback;
 
+// An object up to this size is written by one request, whatever the configuration.
+inline constexpr std::uint64_t kMinPartSize = 5 * kMebibyte;
+
 // The bytes of an object or of one part, without a copy into one buffer.
 struct Payload {
   std::vector<SharedBytes> chunks;
@@ -99,6 +102,10 @@ class Target {
   // Deletes its noncurrent versions and unfinished writes too. Succeeds if the object does not
   // exist, and fails with ErrorCause::kPermissionDenied if it is locked, which leaves it readable.
   virtual void delete_object(std::string key, Callback<> callback) = 0;
+  // The same for a key that no multipart upload has had. Concurrent calls may share requests.
+  virtual void delete_small_object(std::string key, Callback<> callback) {
+    delete_object(std::move(key), std::move(callback));
+  }
   [[nodiscard]] virtual bool may_have_locks() const { return false; }
   // Of all versions of the object. An empty `key` asks for the status of a new object.
   // Without may_have_locks(), it answers inside the call.
@@ -112,6 +119,10 @@ class Target {
   virtual void list_first_object(std::string prefix, std::string after,
                                  Callback<KeyPage> callback) {
     list_objects(std::move(prefix), std::move(after), std::move(callback));
+  }
+  // The first page of a prefix that seldom has a key. Concurrent calls may share requests.
+  virtual void list_rare_objects(std::string prefix, Callback<KeyPage> callback) {
+    list_objects(std::move(prefix), "", std::move(callback));
   }
 
   // Succeeds if the objects survive a restart of this machine and the loss of its data disk. After

@@ -11,6 +11,8 @@
 namespace haul::exporter {
 namespace {
 
+constexpr std::size_t kMaxRunningRemovalCount = 128;
+
 constexpr std::size_t kMaxErrorTextLength = 500;
 
 bool is_credential_error(const std::string& code) {
@@ -125,6 +127,32 @@ void S3Client::send_request(S3Request request, Callback<HttpResponse> callback) 
                  unquoted = {};  // Frees the body before the caller reads the next one.
                  callback(std::move(response));
                });
+}
+
+void S3Client::send_removal_request(S3Request request, Callback<HttpResponse> callback) {
+  waiting_removal_requests_.emplace_back(std::move(request), std::move(callback));
+  start_removal_requests();
+}
+
+void S3Client::start_removal_requests() {
+  while (running_removal_count_ < kMaxRunningRemovalCount && !waiting_removal_requests_.empty()) {
+    auto [request, callback] = std::move(waiting_removal_requests_.front());
+    waiting_removal_requests_.pop_front();
+    ++running_removal_count_;
+    send_request(std::move(request), [this, callback = std::move(callback)](
+                                         Expected<HttpResponse> response) {
+      --running_removal_count_;
+      // Each of the others would wait for a timeout of its own.
+      if (!response && response.error().cause == ErrorCause::kTimeout) {
+        for (const auto& waiting : std::exchange(waiting_removal_requests_, {})) {
+          waiting.second(make_error(ErrorCause::kTimeout, "an earlier request has failed: {}",
+                                    response.error().message));
+        }
+      }
+      start_removal_requests();
+      callback(std::move(response));
+    });
+  }
 }
 
 void S3Client::send_attempt(S3Request request, Callback<HttpResponse> callback) {

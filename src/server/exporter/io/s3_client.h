@@ -1,6 +1,7 @@
 // Signed requests to one S3 bucket, with path-style addresses, and the causes of their errors.
 #pragma once
 
+#include <deque>
 #include <set>
 
 #include "server/exporter/io/credential_cache.h"
@@ -23,10 +24,14 @@ class S3Client {
 
   // A status other than 2xx and 412 (Precondition Failed) is an error.
   void send_request(S3Request request, Callback<HttpResponse> callback);
+  // The same for the requests of removals, of which a few run at once. Retention starts thousands,
+  // which would take every connection from the exports.
+  void send_removal_request(S3Request request, Callback<HttpResponse> callback);
   // Empty, or ends with "/".
   [[nodiscard]] const std::string& get_prefix() const { return config_.prefix; }
 
  private:
+  void start_removal_requests();
   void send_attempt(S3Request request, Callback<HttpResponse> callback);
   [[nodiscard]] HttpRequest sign_request(S3Request request, const S3Credentials& credentials) const;
   Expected<> check_response(const HttpResponse& response, const S3Request& request,
@@ -35,6 +40,8 @@ class S3Client {
   S3Config config_;
   CredentialCache credentials_;
   HttpClient http_;
+  std::deque<std::pair<S3Request, Callback<HttpResponse>>> waiting_removal_requests_;
+  std::size_t running_removal_count_ = 0;
 };
 
 // The start of the keys that requests with the configured `prefix` reach: empty, or ending with

@@ -16,28 +16,29 @@ class ObjectDeletion : public std::enable_shared_from_this<ObjectDeletion> {
   // In a versioned bucket, a DELETE without a version id would hide a locked object behind a
   // marker.
   void inspect_object() {
-    client_.send_request(make_version_probe(key_),
-                         [this, self = shared_from_this()](const Expected<HttpResponse>& response) {
-                           if (!response && response.error().is_temporary()) {
-                             return callback_(make_unexpected(response.error()));
-                           }
-                           needs_list_ = !response || reports_versioning(*response);
-                           !needs_list_ && response->is_success() ? delete_unversioned_object()
-                                                                  : list_versions();
-                         });
+    client_.send_removal_request(
+        make_version_probe(key_),
+        [this, self = shared_from_this()](const Expected<HttpResponse>& response) {
+          if (!response && response.error().is_temporary()) {
+            return callback_(make_unexpected(response.error()));
+          }
+          needs_list_ = !response || reports_versioning(*response);
+          !needs_list_ && response->is_success() ? delete_unversioned_object() : list_versions();
+        });
   }
 
  private:
   // Not every server reports versioning while it is suspended, so the versions are listed anyway.
   void delete_unversioned_object() {
-    client_.send_request({.key = key_, .http = {.method = "DELETE"}},
-                         [this, self = shared_from_this()](const Expected<HttpResponse>& response) {
-                           if (!response && response.error().cause != ErrorCause::kNotFound) {
-                             return callback_(make_unexpected(response.error()));
-                           }
-                           needs_list_ = response && reports_versioning(*response);
-                           list_versions();
-                         });
+    client_.send_removal_request(
+        {.key = key_, .http = {.method = "DELETE"}},
+        [this, self = shared_from_this()](const Expected<HttpResponse>& response) {
+          if (!response && response.error().cause != ErrorCause::kNotFound) {
+            return callback_(make_unexpected(response.error()));
+          }
+          needs_list_ = response && reports_versioning(*response);
+          list_versions();
+        });
   }
 
   void list_versions() {
@@ -62,17 +63,18 @@ class ObjectDeletion : public std::enable_shared_from_this<ObjectDeletion> {
 
   void delete_next_version() {
     if (version_ids_.empty()) return may_have_more_versions_ ? list_versions() : callback_({});
-    client_.send_request({key_, {{"versionId", version_ids_.front()}}, {.method = "DELETE"}},
-                         [this, self = shared_from_this()](const Expected<HttpResponse>& response) {
-                           version_ids_.pop_front();
-                           if (response || response.error().cause == ErrorCause::kNotFound) {
-                             return delete_next_version();
-                           }
-                           // For a locked version, Amazon S3 answers 403 and MinIO 400.
-                           Error error = response.error();
-                           if (!error.is_temporary()) error.cause = ErrorCause::kPermissionDenied;
-                           callback_(make_unexpected(std::move(error)));
-                         });
+    client_.send_removal_request(
+        {key_, {{"versionId", version_ids_.front()}}, {.method = "DELETE"}},
+        [this, self = shared_from_this()](const Expected<HttpResponse>& response) {
+          version_ids_.pop_front();
+          if (response || response.error().cause == ErrorCause::kNotFound) {
+            return delete_next_version();
+          }
+          // For a locked version, Amazon S3 answers 403 and MinIO 400.
+          Error error = response.error();
+          if (!error.is_temporary()) error.cause = ErrorCause::kPermissionDenied;
+          callback_(make_unexpected(std::move(error)));
+        });
   }
 
   S3Client& client_;
@@ -97,20 +99,20 @@ void abort_uploads(S3Client& client, const std::string& key, const Callback<>& c
     }
     const pugi::xml_node upload = result.child("Upload");
     if (upload.child_value("Key") != client.get_prefix() + key) return callback({});
-    client.send_request({key, {{"uploadId", upload.child_value("UploadId")}}, {.method = "DELETE"}},
-                        [&client, key, callback](const Expected<HttpResponse>& aborted) {
-                          if (aborted) return abort_uploads(client, key, callback);
-                          // After kNotFound it may have been completed, so the whole deletion must
-                          // be repeated.
-                          Error error = aborted.error();
-                          if (error.cause == ErrorCause::kNotFound)
-                            error.cause = ErrorCause::kUnavailable;
-                          callback(make_unexpected(std::move(error)));
-                        });
+    client.send_removal_request(
+        {key, {{"uploadId", upload.child_value("UploadId")}}, {.method = "DELETE"}},
+        [&client, key, callback](const Expected<HttpResponse>& aborted) {
+          if (aborted) return abort_uploads(client, key, callback);
+          // After kNotFound it may have been completed, so the whole deletion must
+          // be repeated.
+          Error error = aborted.error();
+          if (error.cause == ErrorCause::kNotFound) error.cause = ErrorCause::kUnavailable;
+          callback(make_unexpected(std::move(error)));
+        });
   };
-  client.send_request({.query = {{"prefix", client.get_prefix() + key}, {"uploads", ""}},
-                       .http = {.method = "GET"}},
-                      handle_list);
+  client.send_removal_request({.query = {{"prefix", client.get_prefix() + key}, {"uploads", ""}},
+                               .http = {.method = "GET"}},
+                              handle_list);
 }
 
 }  // namespace

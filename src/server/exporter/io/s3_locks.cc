@@ -58,12 +58,12 @@ class S3LockReader::Check final : public Operation<LockStatus> {
       : Operation(std::move(callback)), reader_(reader), key_(std::move(key)) {}
 
   void start() {
-    reader_.client_.send_request({.query = {{"object-lock", ""}},
-                                  .http = {.method = "GET", .timeout = kConfigurationTimeout},
-                                  .accepted_statuses = {400, kForbidden, 404, 405, 501}},
-                                 bind_step([this](const Expected<HttpResponse>& response) {
-                                   handle_configuration(response);
-                                 }));
+    reader_.client_.send_removal_request(
+        {.query = {{"object-lock", ""}},
+         .http = {.method = "GET", .timeout = kConfigurationTimeout},
+         .accepted_statuses = {400, kForbidden, 404, 405, 501}},
+        bind_step(
+            [this](const Expected<HttpResponse>& response) { handle_configuration(response); }));
   }
 
  private:
@@ -82,12 +82,11 @@ class S3LockReader::Check final : public Operation<LockStatus> {
   void check_versioning() {
     if (key_.empty())
       return finish(reader_.lacks_locks_ ? LockStatus::kUnsupported : LockStatus::kUnknown);
-    reader_.client_.send_request(make_version_probe(key_),
-                                 bind_success_step([this](const HttpResponse& response) {
-                                   if (!response.is_success() || reports_versioning(response))
-                                     return list_versions();
-                                   finish(LockStatus::kUnsupported);
-                                 }));
+    reader_.client_.send_removal_request(
+        make_version_probe(key_), bind_success_step([this](const HttpResponse& response) {
+          if (!response.is_success() || reports_versioning(response)) return list_versions();
+          finish(LockStatus::kUnsupported);
+        }));
   }
 
   void list_versions() {
@@ -107,15 +106,15 @@ class S3LockReader::Check final : public Operation<LockStatus> {
 
   void send_next_query() {
     if (queries_.empty() || status_ == LockStatus::kLocked) return finish(status_);
-    reader_.client_.send_request({.key = key_,
-                                  .query = queries_.front(),
-                                  .http = {.method = "GET"},
-                                  .accepted_statuses = {400, kForbidden, 404, 405, 501}},
-                                 bind_success_step([this](const HttpResponse& response) {
-                                   status_ = std::max(status_, parse_lock(response));
-                                   queries_.pop_front();
-                                   send_next_query();
-                                 }));
+    reader_.client_.send_removal_request({.key = key_,
+                                          .query = queries_.front(),
+                                          .http = {.method = "GET"},
+                                          .accepted_statuses = {400, kForbidden, 404, 405, 501}},
+                                         bind_success_step([this](const HttpResponse& response) {
+                                           status_ = std::max(status_, parse_lock(response));
+                                           queries_.pop_front();
+                                           send_next_query();
+                                         }));
   }
 
   S3LockReader& reader_;

@@ -7,6 +7,7 @@
 #include <sstream>
 
 #include "server/exporter/io/progress_relay.h"
+#include "server/exporter/io/s3_batches.h"
 #include "server/exporter/io/s3_client.h"
 #include "server/exporter/io/s3_deletion.h"
 #include "server/exporter/io/s3_locks.h"
@@ -154,6 +155,7 @@ class S3Target final : public Target {
         [this, key = header.key, sha256](const HttpResponse& response) -> Expected<WriteResult> {
           if (!response.is_success()) return WriteResult();
           locks_.note_write(response);
+          batches_.note_write(response);
           return parse_put_response(response, key, sha256);
         });
   }
@@ -236,6 +238,14 @@ class S3Target final : public Target {
     delete_all_versions(client_, key, callback);
   }
 
+  void delete_small_object(std::string key, Callback<> callback) override {
+    batches_.delete_small_object(std::move(key), std::move(callback));
+  }
+
+  void list_rare_objects(std::string prefix, Callback<KeyPage> callback) override {
+    batches_.list_rare_objects(std::move(prefix), std::move(callback));
+  }
+
   [[nodiscard]] bool may_have_locks() const override { return true; }
 
   void check_lock(const std::string& key, const Callback<catalog::LockStatus>& callback) override {
@@ -291,6 +301,7 @@ class S3Target final : public Target {
   runtime::EventLoop& loop_;
   S3Client client_;
   S3LockReader locks_{client_};
+  S3Batches batches_{loop_, client_, std::bind_front(&S3Target::list_objects, this)};
   std::shared_ptr<bool> lifetime_token_ = std::make_shared<bool>();
 };
 

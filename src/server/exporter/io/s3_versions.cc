@@ -40,7 +40,7 @@ Expected<VersionList> parse_versions(const HttpResponse& response, const std::st
 void list_object_versions(S3Client& client, const std::string& key,
                           Callback<VersionList> callback) {
   const std::string full_key = client.get_prefix() + key;
-  client.send_request(
+  client.send_removal_request(
       {.query = {{"prefix", full_key}, {"versions", ""}}, .http = {.method = "GET"}},
       [full_key, callback = std::move(callback)](const Expected<HttpResponse>& response) {
         callback(response.and_then(

@@ -111,8 +111,8 @@ TestFile ExporterFixture::export_file(TestFile file) {
 Expected<std::vector<std::string>> ExporterFixture::remove_file(const TestFile& file,
                                                                 bool keeps_objects) {
   EXPECT_TRUE(harness_->remove_file(file, keeps_objects));
-  return harness_->wait_for_result<std::vector<std::string>>(
-      std::bind_front(&Exporter::delete_objects, exporter_.get(), file.key));
+  return harness_->wait_for_result<std::vector<std::string>>(std::bind_front(
+      &Exporter::delete_objects, exporter_.get(), catalog::Version{file.key}, false));
 }
 
 Expected<> ExporterFixture::check_object(const TestFile& file) {

@@ -11,12 +11,17 @@ namespace {
 
 class VersionPurge final : public Operation<std::vector<std::string>> {
  public:
-  VersionPurge(Context& context, ManifestWriter& manifests, catalog::Version version,
-               ResultCallback callback)
-      : Operation(std::move(callback)),
+  VersionPurge(Context& context, ManifestWriter& manifests, CommittedVersion committed,
+               bool needs_read, ResultCallback callback)
+      : Operation([&context, entry = context.purged_keys.insert(committed.version.key),
+                   callback = std::move(callback)](Expected<std::vector<std::string>> result) {
+          context.purged_keys.erase(entry);
+          callback(std::move(result));
+        }),
         context_(context),
         manifests_(manifests),
-        committed_{std::move(version)} {}
+        needs_read_(needs_read),
+        committed_(std::move(committed)) {}
 
   void start() {
     if (const Expected<> writable = context_.archive.check_writable(); !writable) {
@@ -24,7 +29,7 @@ class VersionPurge final : public Operation<std::vector<std::string>> {
           bind_step([this, error = writable.error()] { finish(make_unexpected(error)); }));
     }
     layout_ = context_.archive.get_layout();
-    read_state(&VersionPurge::inspect_archive);
+    needs_read_ ? read_state(&VersionPurge::inspect_archive) : inspect_archive();
   }
 
  private:
@@ -59,9 +64,13 @@ class VersionPurge final : public Operation<std::vector<std::string>> {
     if (unlisted_prefixes_.empty()) {
       return list_intents("");
     }
-    context_.target->list_objects(
-        *unlisted_prefixes_.begin(), after,
-        bind_success_step([this](const KeyPage& page) { handle_partial_keys(page); }));
+    list_keys(*unlisted_prefixes_.begin(), after,
+              bind_success_step([this](const KeyPage& page) { handle_partial_keys(page); }));
+  }
+
+  void list_keys(const std::string& prefix, const std::string& after, Callback<KeyPage> callback) {
+    if (after.empty()) return context_.target->list_rare_objects(prefix, std::move(callback));
+    context_.target->list_objects(prefix, after, std::move(callback));
   }
 
   void handle_partial_keys(const KeyPage& page) {
@@ -76,9 +85,8 @@ class VersionPurge final : public Operation<std::vector<std::string>> {
   }
 
   void list_intents(const std::string& after) {
-    context_.target->list_objects(
-        layout_.make_intent_directory(committed_.version), after,
-        bind_success_step([this](const KeyPage& page) { handle_intents(page); }));
+    list_keys(layout_.make_intent_directory(committed_.version), after,
+              bind_success_step([this](const KeyPage& page) { handle_intents(page); }));
   }
 
   // Deleting the key of an intent also deletes the parts that a killed server has left.
@@ -149,8 +157,13 @@ class VersionPurge final : public Operation<std::vector<std::string>> {
     if (plan_.deleted_keys.empty()) return find_next_kept_object();
     const std::string key = plan_.deleted_keys.extract(std::prev(plan_.deleted_keys.end())).value();
     if (is_key_reused(committed_, key)) return handle_deletion(key, {});
-    context_.target->delete_object(
-        key, bind_step([this, key](const Expected<>& result) { handle_deletion(key, result); }));
+    auto handle_result =
+        bind_step([this, key](const Expected<>& result) { handle_deletion(key, result); });
+    const std::optional<upload::Seal>& seal = get_state().seal;
+    if (seal && seal->size <= std::min(kMinPartSize, context_.config.part_bytes)) {
+      return context_.target->delete_small_object(key, std::move(handle_result));
+    }
+    context_.target->delete_object(key, std::move(handle_result));
   }
 
   void handle_deletion(const std::string& key, const Expected<>& result) {
@@ -205,6 +218,7 @@ class VersionPurge final : public Operation<std::vector<std::string>> {
 
   Context& context_;
   ManifestWriter& manifests_;
+  const bool needs_read_;
   KeyLayout layout_;
   CommittedVersion committed_;
   std::set<std::string> unlisted_prefixes_;
@@ -223,7 +237,14 @@ void purge_version(Context& context, ManifestWriter& manifests, upload::VersionK
                    const std::optional<upload::Seal>& expected_seal,
                    Callback<std::vector<std::string>> callback) {
   start_operation<VersionPurge>(context, manifests,
-                                catalog::Version{std::move(key), {.seal = expected_seal}},
+                                CommittedVersion{{std::move(key), {.seal = expected_seal}}},
+                                /*needs_read=*/true, std::move(callback));
+}
+
+void purge_committed_version(Context& context, ManifestWriter& manifests,
+                             CommittedVersion committed,
+                             Callback<std::vector<std::string>> callback) {
+  start_operation<VersionPurge>(context, manifests, std::move(committed), /*needs_read=*/false,
                                 std::move(callback));
 }
 

@@ -1,6 +1,7 @@
 // Applies a tombstone to the archive.
 #pragma once
 
+#include "server/exporter/core/version_rules.h"
 #include "server/exporter/manifest/manifest_writer.h"
 
 namespace haul::exporter {
@@ -10,5 +11,9 @@ namespace haul::exporter {
 void purge_version(Context& context, ManifestWriter& manifests, upload::VersionKey key,
                    const std::optional<upload::Seal>& expected_seal,
                    Callback<std::vector<std::string>> callback);
+// The same, if `committed` was read after the commit of its tombstone.
+void purge_committed_version(Context& context, ManifestWriter& manifests,
+                             CommittedVersion committed,
+                             Callback<std::vector<std::string>> callback);
 
 }  // namespace haul::exporter

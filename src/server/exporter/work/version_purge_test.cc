@@ -64,7 +64,7 @@ TEST_F(PurgeTest, ALateDeletionDoesNotHitAFileThatWasSentAgain) {
     return RequestFault{kind == RequestKind::kDelete ? 20s : 0s};
   };
   ASSERT_TRUE(harness_->remove_file(file));
-  exporter_->delete_objects(file.key, [](const auto&) {});
+  exporter_->delete_objects({file.key}, false, [](const auto&) {});
   run_for(500ms);
   ASSERT_EQ(data_request_counts_[RequestKind::kDelete], 1U);
   file.attempt.ordinal = {2};
@@ -263,8 +263,8 @@ TEST_F(PurgeTest, NamesTheObjectThatALaterAttemptRetains) {
   ASSERT_TRUE(harness_->remove_file(file));
   file.attempt.ordinal = {2};
   ASSERT_TRUE(harness_->merge_state(file.key, file.make_open_state()));
-  const auto result = harness_->wait_for_result<std::vector<std::string>>(
-      std::bind_front(&Exporter::delete_objects, exporter_.get(), file.key));
+  const auto result = harness_->wait_for_result<std::vector<std::string>>(std::bind_front(
+      &Exporter::delete_objects, exporter_.get(), catalog::Version{file.key}, false));
   ASSERT_FALSE(result);
   EXPECT_THAT(result.error().message, HasSubstr(make_content_key(file)));
   EXPECT_TRUE(remove_file(file));
@@ -278,8 +278,8 @@ TEST_F(PurgeTest, DeletesTheObjectOfAnAgreedRemovalBesideALaterAttempt) {
   storage::UploadState state = file.make_open_state();
   state.removal_intent = {order.attempt, order, order};
   ASSERT_TRUE(harness_->merge_state(file.key, merge_states(state, state.make_tombstone(order))));
-  EXPECT_TRUE(harness_->wait_for_result<std::vector<std::string>>(
-      std::bind_front(&Exporter::delete_objects, exporter_.get(), file.key)));
+  EXPECT_TRUE(harness_->wait_for_result<std::vector<std::string>>(std::bind_front(
+      &Exporter::delete_objects, exporter_.get(), catalog::Version{file.key}, false)));
   EXPECT_THAT(list_data_keys(), IsEmpty());
 }
 

@@ -84,6 +84,9 @@ std::optional<Work> WorkPlanner::plan_export(const storage::UploadRecord& record
   const std::string& truck = record.key.truck;
   // The record stays unprocessed, which is how the coordinator finds it after a restart.
   if (state.has_pending_intent()) return Work{.postponement = kMaxIdleWait};
+  if (state.is_removed() && context_.purged_keys.contains(record.key)) {
+    return Work{.postponement = kPurgeDelay};
+  }
   const std::int64_t age_seconds = context_.store.get_unix_seconds() - record.update_unix_seconds;
   const bool is_recent = std::abs(age_seconds) < kLateWritePeriod / 1s;
   // The state cannot show such a write if another replica's export has overtaken it.

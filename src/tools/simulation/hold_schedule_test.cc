@@ -1,0 +1,125 @@
+// `hold add` and `retention set` against a deletion: the schedules of models/decision.m against the
+// production code. The fixture's PolicyChecker reports any deletion of a held version.
+#include "tools/simulation/testing/cluster_fixture.h"
+
+namespace haul::simulation {
+namespace {
+
+using testing::IsEmpty;
+
+class HoldScheduleTest : public ClusterFixture {
+ protected:
+  HoldScheduleTest()
+      : ClusterFixture(
+            {.member_count = 4, .skips_time = true, .has_archive = true, .evicts = true}) {}
+
+  void SetUp() override {
+    ClusterFixture::SetUp();
+    ASSERT_TRUE(upload_file(file_x_) && wait_for_eviction());
+  }
+
+  // Repeats the command while it is unavailable.
+  template <typename Value, typename Command>
+  std::optional<Value> run_command(std::size_t server_index, Command command) {
+    for (int count = 0; count < 10; ++count) {
+      const auto result = std::make_shared<std::optional<Expected<Value>>>();
+      cluster_.get_server(server_index).post_action([=](cluster::Node& node) {
+        command(node.get_policy(), [result](Expected<Value> value) { *result = std::move(value); });
+      });
+      if (cluster_.run_until(30s, [&] { return result->has_value(); }) && **result)
+        return ***result;
+      cluster_.run_for(1s);
+    }
+    return std::nullopt;
+  }
+  std::optional<catalog::HoldResult> add_hold() {
+    const catalog::Hold hold{"case", "truck-0"};
+    auto result = run_command<catalog::HoldResult>(
+        second_,
+        [hold](catalog::Policy& policy, auto callback) { policy.add_hold(hold, callback); });
+    if (result) cluster_.get_policy_checker().record_hold(hold);
+    return result;
+  }
+  bool set_rules(const catalog::RetentionRules& rules) {
+    const std::size_t index = cluster_.get_policy_checker().record_rules(rules);
+    const auto result = run_command<catalog::RetentionRules>(
+        second_,
+        [rules](catalog::Policy& policy, auto callback) { policy.set_retention(rules, callback); });
+    if (result) cluster_.get_policy_checker().confirm_rules(index);
+    return result.has_value();
+  }
+
+  // On a server that is no replica, and pauses it for `pause` after `delay`.
+  void start_removal(Duration delay, Duration pause) {
+    cluster_.get_operator().remove_files(cluster_.get_server(fourth_), {make_filter(file_x_)});
+    cluster_.run_for(delay);
+    cluster_.get_server(fourth_).set_paused(true);
+    cluster_.get_world().get_scheduler().call_after(
+        pause, [this] { cluster_.get_server(fourth_).set_paused(false); });
+  }
+  void expect_result(const std::optional<catalog::HoldResult>& result) {
+    ASSERT_TRUE(result);
+    cluster_.run_for(3min);
+    EXPECT_EQ(result->version_count + result->earlier_removal_count + result->deleted_keys.size(),
+              1U);
+    EXPECT_EQ(get_latest(third_),
+              result->version_count == 1 ? Outcome::kSucceeded : Outcome::kNotFound);
+    EXPECT_EQ(cluster_.get_archive().list_data_keys().size(), result->version_count);
+  }
+
+  const std::size_t fourth_ = cluster_.list_servers_by_preference("truck-0")[3];
+};
+
+// The parameter is the time in milliseconds from the removal's start to its pause.
+class PausedRemovalScheduleTest : public HoldScheduleTest,
+                                  public testing::WithParamInterface<int> {};
+
+INSTANTIATE_TEST_SUITE_P(Delay, PausedRemovalScheduleTest, testing::Range(0, 300, 20));
+
+TEST_P(PausedRemovalScheduleTest, HoldEitherProtectsOrReportsTheVersion) {
+  start_removal(GetParam() * 1ms, 1min);
+  expect_result(add_hold());
+}
+
+TEST_P(PausedRemovalScheduleTest, TheSameHoldsAfterARestoreOfEveryReplica) {
+  const SimulatedCluster::Backup backup = cluster_.back_up_all_disks();
+  start_removal(GetParam() * 1ms, 1min);
+  for (const std::size_t index : {first_, second_, third_}) restore_disk(index, *backup[index]);
+  expect_result(add_hold());
+}
+
+TEST_F(HoldScheduleTest, HoldCancelsARemovalThatWaitsForTheArchive) {
+  cluster_.get_archive().get_conditions().refusal_probability = 1;
+  ASSERT_EQ(remove_file(fourth_, file_x_), Outcome::kUnknown);
+  cluster_.get_archive().get_conditions() = {};
+  const std::optional<catalog::HoldResult> result = add_hold();
+  expect_result(result);
+  EXPECT_EQ(result.value().version_count, 1U);
+}
+
+TEST_F(HoldScheduleTest, RetentionWaitsForTheAgeAndForTheArchiveAfterARestore) {
+  ASSERT_TRUE(set_rules({{{"*", 30 * 24h}}}));
+  cluster_.skip_time(29 * 24h);
+  cluster_.run_for(2min);
+  const SimulatedCluster::Backup backup = cluster_.back_up_all_disks();
+  ASSERT_TRUE(add_hold());
+  cluster_.get_archive().get_conditions().refused_key_part = ".haul/index/";
+  cluster_.restore_all_disks(backup, /*uses_old_hosts=*/true);
+  cluster_.run_for(10s);
+  cluster_.skip_time(2 * 24h);
+  cluster_.run_for(1min);
+  cluster_.get_archive().get_conditions() = {};
+  cluster_.run_for(3min);
+  expect_latest(first_, file_x_);
+  cluster_.get_policy_checker().record_release("case");
+  ASSERT_TRUE(run_command<std::vector<catalog::Hold>>(
+      first_,
+      [](catalog::Policy& policy, auto callback) { policy.release_holds("case", callback); }));
+  cluster_.skip_time(6h);
+  cluster_.run_for(10s);
+  EXPECT_EQ(get_latest(first_), Outcome::kNotFound);
+  EXPECT_THAT(cluster_.get_archive().list_data_keys(), IsEmpty());
+}
+
+}  // namespace
+}  // namespace haul::simulation
