@@ -86,6 +86,8 @@ endmacro()
 
 describe_package(haul haul-truck
                  "The ingest server, the truck agent, the operator commands and the library.")
+# The server loads it with dlopen(), which dpkg-shlibdeps cannot see.
+string(APPEND CPACK_DEBIAN_HAUL_PACKAGE_DEPENDS ", libmimalloc2.0")
 describe_package(haul-truck haul "The truck agent, the send command and the library.")
 
 set(CPACK_GENERATOR DEB)

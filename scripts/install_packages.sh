@@ -8,7 +8,7 @@ build_packages=(
   cmake g++ make ninja-build pkg-config libabsl-dev libboost-dev libcli11-dev libcurl4-openssl-dev
   libexpected-dev libfmt-dev libgmock-dev libgtest-dev libisal-dev libmnl-dev libprotozero-dev
   libpugixml-dev libspdlog-dev libssl-dev libtomlplusplus-dev libzstd-dev nlohmann-json3-dev
-  rapidjson-dev
+  rapidjson-dev libmimalloc2.0
   prometheus-cpp-dev zlib1g-dev
 )
 if [ "$(uname -m)" = x86_64 ]; then build_packages+=(libipsec-mb-dev); fi

@@ -11,6 +11,9 @@ target_link_libraries(haul-truck PRIVATE haul_cli_truck)
 
 file(GLOB sources CONFIGURE_DEPENDS RELATIVE ${CMAKE_CURRENT_SOURCE_DIR} *.cc)
 list(REMOVE_ITEM sources ${truck_sources})
+if(HAUL_SANITIZERS)
+  list(REMOVE_ITEM sources operator_new.cc)  # A sanitizer has its own.
+endif()
 add_executable(haul ${sources})
 target_link_libraries(haul PRIVATE haul_admin_console haul_cli_truck haul_server_cluster_io
   haul_server_service haul_tools_emulator haul_tools_emulator_io haul_tools_history haul_tools_load

@@ -1,6 +1,7 @@
 #include "os/runtime/heap.h"
 
 #include <malloc.h>
+#include <spdlog/spdlog.h>
 #include <sys/mman.h>
 
 #include <atomic>
@@ -8,6 +9,7 @@
 #include <utility>
 
 #include "base/bytes.h"
+#include "os/runtime/small_object_heap.h"
 
 namespace haul::runtime {
 namespace {
@@ -38,6 +40,9 @@ void configure_server_heap(std::uint64_t memory_limit) {
   ::mallopt(M_TOP_PAD, kHeapSize);
   ::mallopt(M_MMAP_THRESHOLD, kHeapSize / 8);
   uses_huge_pages = true;
+  if (const Expected<> result = start_small_object_heap(); !result) {
+    spdlog::info("small files will take more CPU time: {}", result.error().message);
+  }
 }
 
 void advise_huge_pages(bool is_busy) {
