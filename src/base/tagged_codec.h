@@ -98,6 +98,10 @@ concept Message = HasFields<Value> || kIsInstance<Value, std::variant>;
 template <Message Value>
 void write_message(Buffer& output, const Value& value);
 
+// Such a struct is omitted while it equals Value{}, whose fields must all be zero or empty.
+template <typename Value>
+concept OmittedWhenEmpty = Value::kIsOmittedWhenEmpty;
+
 // Writes `value` even if it is zero or empty.
 template <typename Value>
 void write_value(Buffer& output, FieldNumber number, const Value& value) {
@@ -128,7 +132,8 @@ void write_field(Buffer& output, FieldNumber number, const Value& value) {
     if (value) write_value(output, number, *value);
   } else if constexpr (Repeated<Value>) {
     for (const auto& element : value) write_value(output, number, element);
-  } else if constexpr (Scalar<Value> || ByteString<Value> || kIsByteArray<Value>) {
+  } else if constexpr (Scalar<Value> || ByteString<Value> || kIsByteArray<Value> ||
+                       OmittedWhenEmpty<Value>) {
     if (value != Value{}) write_value(output, number, value);
   } else if constexpr (!std::same_as<Value, ReservedField>) {
     write_value(output, number, value);

@@ -131,14 +131,6 @@ PolicyState merge_policies(const PolicyState& left, const PolicyState& right) {
 
 }  // namespace
 
-std::strong_ordering Attempt::operator<=>(const Attempt& other) const {
-  const auto get_rank = [](const Attempt& attempt) {
-    const bool is_new = attempt.migrated_generation == 0 && attempt.ordinal.is_assigned();
-    return std::tuple(is_new, attempt.migrated_generation, attempt.ordinal);
-  };
-  return get_rank(*this) <=> get_rank(other);
-}
-
 const Completion* UploadState::find_completion(const Attempt& attempt) const {
   const auto completion = std::ranges::find(completions, attempt, &Completion::attempt);
   return completion == completions.end() ? nullptr : &*completion;

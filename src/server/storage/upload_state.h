@@ -5,6 +5,7 @@
 #include <cstdint>
 #include <optional>
 #include <string>
+#include <tuple>
 #include <vector>
 
 #include "server/storage/catalog_root.h"
@@ -27,9 +28,16 @@ struct Attempt {
 
   [[nodiscard]] bool is_set() const { return *this != Attempt{}; }
 
+  static constexpr bool kIsOmittedWhenEmpty = true;
   HAUL_FIELDS(ordinal, migrated_generation)
   bool operator==(const Attempt&) const = default;
-  std::strong_ordering operator<=>(const Attempt& other) const;
+  std::strong_ordering operator<=>(const Attempt& other) const {
+    const auto get_rank = [](const Attempt& attempt) {
+      const bool is_new = attempt.migrated_generation == 0 && attempt.ordinal.is_assigned();
+      return std::tuple(is_new, attempt.migrated_generation, attempt.ordinal);
+    };
+    return get_rank(*this) <=> get_rank(other);
+  }
 };
 
 // An attempt that has sealed the version. It has one event.
@@ -68,6 +76,7 @@ struct LastAppend {
   std::uint64_t size = 0;
   std::int64_t unix_seconds = 0;
 
+  static constexpr bool kIsOmittedWhenEmpty = true;
   HAUL_FIELDS(attempt, size, unix_seconds)
   auto operator<=>(const LastAppend&) const = default;
 };
@@ -133,6 +142,7 @@ struct RemovalIntent {
   RemovalOrder accepted;
   std::uint64_t cancelled_ballot = 0;  // It has chosen a verdict other than kDelete.
 
+  static constexpr bool kIsOmittedWhenEmpty = true;
   HAUL_FIELDS(attempt, prepared, accepted, cancelled_ballot)
   auto operator<=>(const RemovalIntent&) const = default;
 };
@@ -142,6 +152,7 @@ struct DeclaredLabels {
   Attempt attempt;
   upload::Labels labels;
 
+  static constexpr bool kIsOmittedWhenEmpty = true;
   HAUL_FIELDS(attempt, labels)
   auto operator<=>(const DeclaredLabels&) const = default;
 };
