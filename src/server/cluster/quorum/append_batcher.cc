@@ -3,6 +3,8 @@
 #include <algorithm>
 #include <bit>
 
+#include "base/disk.h"
+
 namespace haul::cluster {
 namespace {
 
@@ -16,6 +18,11 @@ constexpr Duration kDelayPerWriter = 4ms;
 constexpr std::size_t kMinTicksPerDelay = 4;
 constexpr std::size_t kMaxTicksPerDelay = 32;
 constexpr std::size_t kWritersPerTick = 128;
+// A smaller batch makes its writer a slow one: each commit writes 24 KiB to the index's files.
+constexpr std::size_t kMinPromptBatchSize = 64 * kKibibyte;
+constexpr std::size_t kSlowTicksPerDelay = 2;
+// From this size, a batch within a file ends with a disk block, so that no replica pads it.
+constexpr std::size_t kMinAlignedBatchSize = 2 * kDiskBlockSize;
 
 }  // namespace
 
@@ -51,7 +58,7 @@ void AppendBatcher::add_append(TimePoint now, ingest::WriterId id, Writer& write
   }
   for (Bytes data = append.data.view; !data.empty();) {
     if (writer.buffer_size == writer.buffer_capacity) {
-      if (writer.end_offset - writer.start_offset >= compute_size_limit()) {
+      if (writer.get_batch_size() >= compute_size_limit()) {
         send_batch(id, writer, /*should_flush=*/false);
       }
       allocate_buffer(writer, data.size());
@@ -62,10 +69,17 @@ void AppendBatcher::add_append(TimePoint now, ingest::WriterId id, Writer& write
     writer.buffer_size += size;
     writer.end_offset += size;
   }
-  const bool is_due = writer.is_urgent || writer.end_offset == writer.expected_size;
-  if (is_due ? writer.due_time <= now : writer.due_time != kNever) return;
-  writer.due_time = is_due ? now : compute_due_time(now);
-  due_writers_[writer.due_time].push_back(id);
+  if (writer.is_awaited() && writer.due_time > now) {
+    schedule_batch(id, writer, now);
+  } else if (writer.due_time == kNever) {
+    writer.start_time = now;
+    schedule_batch(id, writer, compute_due_time(now, /*is_slow=*/false));
+  }
+}
+
+void AppendBatcher::schedule_batch(ingest::WriterId id, Writer& writer, TimePoint due_time) {
+  writer.due_time = due_time;
+  due_writers_[due_time].push_back(id);
 }
 
 std::size_t AppendBatcher::compute_size_limit() const {
@@ -77,7 +91,7 @@ void AppendBatcher::allocate_buffer(Writer& writer, std::size_t append_size) con
     const Bytes view(writer.buffer.get(), std::exchange(writer.buffer_size, 0));
     writer.full_buffers.push_back({std::move(writer.buffer), view});
   }
-  const std::uint64_t batch_size = writer.end_offset - writer.start_offset;
+  const std::uint64_t batch_size = writer.get_batch_size();
   const std::uint64_t estimate =
       batch_size < writer.size_estimate ? writer.size_estimate - batch_size : batch_size / 2;
   const bool is_expected = writer.end_offset + append_size <= writer.expected_size;
@@ -89,18 +103,45 @@ void AppendBatcher::allocate_buffer(Writer& writer, std::size_t append_size) con
 }
 
 // Rounded down to a tick, so that all writers' batches share their frames and syncs.
-TimePoint AppendBatcher::compute_due_time(TimePoint now) const {
+TimePoint AppendBatcher::compute_due_time(TimePoint start_time, bool is_slow) const {
   const std::size_t writer_count = std::bit_floor(writers_.size() * shard_count_);
-  const Duration delay = std::clamp<Duration>(kDelayPerWriter * writer_count, kMinDelay, kMaxDelay);
-  const Duration tick =
-      delay / std::clamp(writer_count / kWritersPerTick, kMinTicksPerDelay, kMaxTicksPerDelay);
-  const TimePoint time = now + delay;
-  return time - time.time_since_epoch() % tick;
+  Duration delay = std::clamp<Duration>(kDelayPerWriter * writer_count, kMinDelay, kMaxDelay);
+  std::size_t tick_count =
+      std::clamp(writer_count / kWritersPerTick, kMinTicksPerDelay, kMaxTicksPerDelay);
+  if (is_slow && delay < kMaxDelay) {
+    delay = kMaxDelay;
+    tick_count = kSlowTicksPerDelay;
+  }
+  const TimePoint time = start_time + delay;
+  return time - time.time_since_epoch() % (delay / tick_count);
+}
+
+void AppendBatcher::handle_due_batch(TimePoint now, ingest::WriterId id, Writer& writer) {
+  writer.due_time = kNever;
+  const bool may_wait = now != kNever && !writer.is_awaited() &&
+                        writers_.size() * shard_count_ >= kMinSharingWriterCount;
+  if (may_wait && writer.has_flushed && writer.get_batch_size() < kMinPromptBatchSize) {
+    const TimePoint due_time = compute_due_time(writer.start_time, /*is_slow=*/true);
+    if (due_time > now) return schedule_batch(id, writer, due_time);
+  }
+  writer.has_flushed = true;
+  const std::size_t tail_size = writer.end_offset % kDiskBlockSize;
+  if (!may_wait || writer.end_offset > writer.expected_size ||
+      writer.get_batch_size() < kMinAlignedBatchSize || tail_size == 0 ||
+      tail_size >= writer.buffer_size) {
+    return send_batch(id, writer, /*should_flush=*/true);
+  }
+  writer.buffer_size -= tail_size;
+  writer.end_offset -= tail_size;
+  const ingest::AppendRequest tail{
+      writer.end_offset, {writer.buffer, {writer.buffer.get() + writer.buffer_size, tail_size}}};
+  send_batch(id, writer, /*should_flush=*/true);
+  add_append(now, id, writer, tail);
 }
 
 void AppendBatcher::send_batch(ingest::WriterId id, Writer& writer, bool should_flush) {
   if (!writer.buffer) return;
-  writer.size_estimate = (writer.end_offset - writer.start_offset) * 5 / 4 + kMinBufferSize;
+  writer.size_estimate = writer.get_batch_size() * 5 / 4 + kMinBufferSize;
   const auto send_append = [&](SharedBytes data, bool is_last) {
     const std::uint64_t offset =
         std::exchange(writer.start_offset, writer.start_offset + data.size());
@@ -119,8 +160,7 @@ void AppendBatcher::process(TimePoint now) {
     for (const ingest::WriterId id : due.mapped()) {
       const auto entry = writers_.find(id);
       if (entry == writers_.end() || entry->second.due_time != due.key()) continue;
-      entry->second.due_time = kNever;
-      send_batch(id, entry->second, /*should_flush=*/true);
+      handle_due_batch(now, id, entry->second);
     }
   }
 }

@@ -15,7 +15,9 @@ namespace haul::cluster {
 // last bytes of a file, and those of an urgent one, wait only for the next process().
 class AppendBatcher final : public Task {
  public:
-  // The wait grows from the first to the second with the number of writers.
+  // The wait grows from the first to the second with the number of writers. From
+  // kMinSharingWriterCount on, a slow writer's batches after its first one wait for kMaxDelay.
+  static constexpr std::size_t kMinSharingWriterCount = 4;
   static constexpr Duration kMinDelay = 100ms;
   static constexpr Duration kMaxDelay = 500ms;
 
@@ -46,14 +48,21 @@ class AppendBatcher final : public Task {
     std::size_t buffer_capacity = 0;
     std::size_t buffer_size = 0;
     std::size_t size_estimate = 0;  // Of the batch, from the previous one.
+    TimePoint start_time;           // Of the batch.
     TimePoint due_time = kNever;
+    bool has_flushed = false;
+
+    [[nodiscard]] std::uint64_t get_batch_size() const { return end_offset - start_offset; }
+    [[nodiscard]] bool is_awaited() const { return is_urgent || end_offset == expected_size; }
   };
 
   void add_append(TimePoint now, ingest::WriterId id, Writer& writer,
                   const ingest::AppendRequest& append);
   [[nodiscard]] std::size_t compute_size_limit() const;
   void allocate_buffer(Writer& writer, std::size_t append_size) const;
-  [[nodiscard]] TimePoint compute_due_time(TimePoint now) const;
+  [[nodiscard]] TimePoint compute_due_time(TimePoint start_time, bool is_slow) const;
+  void schedule_batch(ingest::WriterId id, Writer& writer, TimePoint due_time);
+  void handle_due_batch(TimePoint now, ingest::WriterId id, Writer& writer);
   void send_batch(ingest::WriterId id, Writer& writer, bool should_flush);
 
   const std::size_t memory_limit_;

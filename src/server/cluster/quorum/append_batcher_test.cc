@@ -2,6 +2,7 @@
 
 #include <gtest/gtest.h>
 
+#include "base/disk.h"
 #include "server/storage/testing/test_upload.h"
 
 namespace haul::cluster {
@@ -19,6 +20,11 @@ class AppendBatcherTest : public ::testing::Test {
   void open_writer(std::uint8_t priority = 0) {
     batcher_.handle_request(
         now_, {1, ingest::OpenRequest{.priority = priority, .expected_size = content_.size()}});
+  }
+  void open_other_writers() {
+    for (ingest::WriterId id = 2; id <= AppendBatcher::kMinSharingWriterCount; ++id) {
+      batcher_.handle_request(now_, {id, ingest::OpenRequest{}});
+    }
   }
   void record_request(const ingest::IngestRequest& request) {
     const auto* append = std::get_if<ingest::AppendRequest>(&request.body);
@@ -46,6 +52,28 @@ TEST_F(AppendBatcherTest, JoinsAppendsUntilTheDelayEnds) {
   EXPECT_EQ(byte_count_, 20'000U);
   EXPECT_TRUE(appends_[0].should_flush);
   EXPECT_EQ(content_.owner.use_count(), 1);
+}
+
+TEST_F(AppendBatcherTest, SendsTheRestOfADiskBlockWithinTheLongestDelay) {
+  open_writer();
+  open_other_writers();
+  append_range(0, 20'000);
+  const TimePoint first_time = batcher_.get_next_deadline();
+  batcher_.process(first_time);
+  batcher_.process(first_time + AppendBatcher::kMinDelay);
+  EXPECT_EQ(byte_count_, 4 * kDiskBlockSize);
+  batcher_.process(first_time + AppendBatcher::kMaxDelay);
+  EXPECT_EQ(byte_count_, 20'000U);
+  EXPECT_TRUE(appends_.back().should_flush);
+}
+
+TEST_F(AppendBatcherTest, DelaysAFewSlowWritersOnlyByTheShortestDelay) {
+  open_writer();
+  for (const std::uint64_t offset : {0, 1000}) {
+    append_range(offset, offset + 1000);
+    batcher_.process(now_ + AppendBatcher::kMinDelay);
+    EXPECT_EQ(byte_count_, offset + 1000);
+  }
 }
 
 TEST_F(AppendBatcherTest, HoldsNoMoreThanItsMemoryLimitAndNotTheLastBytes) {
