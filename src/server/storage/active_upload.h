@@ -79,6 +79,8 @@ struct ActiveUpload {
   std::uint64_t flush_size = 0;  // Pending bytes below this do not wait.
   TimePoint first_pending_time = kNever;
   TimePoint due_time = kNever;  // When its next batch should start; kNever if not scheduled.
+  Lane lane = Lane::kBulk;      // Of that batch.
+  bool has_urgent_writer = false;
 
   std::optional<UploadState> writer_state;  // For the next merge into the record.
   std::uint64_t expected_size = 0;

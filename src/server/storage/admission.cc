@@ -28,7 +28,7 @@ Expected<> Admission::check_limits(const upload::VersionKey& key, std::uint64_t 
                       "{} and {}",
                       key.truck.size(), key.name.size(), kMaxTruckLength, kMaxNameLength);
   }
-  if (purpose == WriterPurpose::kUpload && size > config_.max_upload_bytes) {
+  if (purpose != WriterPurpose::kRepair && size > config_.max_upload_bytes) {
     return make_error(ErrorCause::kLimitExceeded, "{} has {} bytes, above max_upload_size={}",
                       describe_upload(key), size, config_.max_upload_bytes);
   }
@@ -38,7 +38,7 @@ Expected<> Admission::check_limits(const upload::VersionKey& key, std::uint64_t 
 Expected<> Admission::check_opening(const StoredRecord& stored, const SpaceClaim& claim,
                                     std::uint64_t expected_size, WriterPurpose purpose) const {
   const upload::VersionKey& key = stored.record.key;
-  if (purpose == WriterPurpose::kUpload && !stored.is_member(RecordSet::kAll)) {
+  if (purpose != WriterPurpose::kRepair && !stored.is_member(RecordSet::kAll)) {
     const std::uint64_t index_bytes = records_.get_truck_usage(key.truck).index_bytes;
     if (const std::uint64_t limit = space_.capacity_bytes / kIndexShareDivisor;
         index_bytes > limit) {

@@ -19,15 +19,22 @@ void update_unchecked_segments(ActiveUpload& upload, const BatchPiece& piece) {
 
 }  // namespace
 
+// Bulk batches choose first, so that a flood of small files cannot keep every writer.
 void BatchCommitter::process(TimePoint now) {
-  while (get_next_deadline() <= now) {
-    write_batch(parts_.scheduler.take_batch(now, parts_.counters.buffered_bytes));
+  for (const Lane lane : {Lane::kBulk, Lane::kExpress}) {
+    while (get_lane_deadline(lane) <= now) {
+      write_batch(lane, parts_.scheduler.take_batch(lane, now, parts_.counters.buffered_bytes));
+    }
   }
 }
 
 TimePoint BatchCommitter::get_next_deadline() const {
-  if (!parts_.data_log.has_free_writer()) return kNever;
-  return parts_.scheduler.get_next_deadline(parts_.counters.buffered_bytes);
+  return std::min(get_lane_deadline(Lane::kBulk), get_lane_deadline(Lane::kExpress));
+}
+
+TimePoint BatchCommitter::get_lane_deadline(Lane lane) const {
+  if (!parts_.data_log.has_free_writer(lane)) return kNever;
+  return parts_.scheduler.get_next_deadline(lane, parts_.counters.buffered_bytes);
 }
 
 BatchPiece BatchCommitter::take_piece(BatchMember& member) {
@@ -60,15 +67,13 @@ BatchPiece BatchCommitter::take_piece(BatchMember& member) {
   return piece;
 }
 
-void BatchCommitter::write_batch(const std::vector<ActiveUpload*>& batch) {
+void BatchCommitter::write_batch(Lane lane, const std::vector<ActiveUpload*>& batch) {
   std::vector<BatchMember> members;
   std::vector<BatchPiece> pieces;
   members.reserve(batch.size());
   pieces.reserve(batch.size());
-  bool is_urgent = false;
   for (ActiveUpload* upload : batch) {
     HAUL_CHECK(!upload->is_busy);
-    is_urgent |= upload->is_urgent();
     if (const auto& failure = parts_.index.get_failure()) {
       fail_upload(*upload, *failure);
       uploads_.wake_upload(*upload);
@@ -79,7 +84,7 @@ void BatchCommitter::write_batch(const std::vector<ActiveUpload*>& batch) {
   }
   if (pieces.empty()) return;
   ++parts_.counters.batch_count;
-  parts_.data_log.write(std::move(pieces), is_urgent,
+  parts_.data_log.write(std::move(pieces), lane,
                         [this, members = std::move(members)](const BatchResult& result) {
                           handle_batch_written(members, result);
                         });

@@ -31,7 +31,8 @@ class BatchCommitter {
   };
 
   static BatchPiece take_piece(BatchMember& member);
-  void write_batch(const std::vector<ActiveUpload*>& batch);
+  [[nodiscard]] TimePoint get_lane_deadline(Lane lane) const;
+  void write_batch(Lane lane, const std::vector<ActiveUpload*>& batch);
   void handle_batch_written(const std::vector<BatchMember>& members, const BatchResult& result);
   void record_piece(const BatchMember& member, const BatchPiece& piece);
   void reject_divergent_writer(const BatchMember& member, std::uint64_t accepted_size);

@@ -6,6 +6,9 @@ namespace haul::storage {
 namespace {
 
 constexpr std::uint64_t kMaxBatchSize = 12 * kMebibyte;
+// With one further piece, such a batch fits in a buffer of 2 MiB.
+constexpr std::uint64_t kMaxExpressBatchSize = 1280 * kKibibyte;
+constexpr std::uint64_t kMaxExpressPieceSize = 512 * kKibibyte;
 // A piece of this size does not wait. Four fit in one batch.
 constexpr std::uint64_t kFullPieceSize = 3 * kMebibyte;
 // A smaller piece wastes much of its last block, so it waits for the longest interval.
@@ -19,6 +22,15 @@ constexpr std::size_t kHashLaneCount = 16;
 
 std::uint64_t get_piece_size(const ActiveUpload& upload) {
   return std::min(upload.pending_size, kMaxPieceSize);
+}
+
+Lane select_lane(const ActiveUpload& upload) {
+  const bool is_awaited = upload.has_urgent_writer || !upload.operations.empty() ||
+                          upload.received_size == upload.expected_size ||
+                          upload.received_size == upload.get_seal_size();
+  return is_awaited && upload.is_urgent() && upload.pending_size <= kMaxExpressPieceSize
+             ? Lane::kExpress
+             : Lane::kBulk;
 }
 
 }  // namespace
@@ -39,33 +51,38 @@ TimePoint CommitScheduler::compute_due_time(const ActiveUpload& upload,
 
 void CommitScheduler::update_upload(ActiveUpload& upload, std::size_t writer_count) {
   const TimePoint due_time = compute_due_time(upload, writer_count);
-  if (due_time == upload.due_time) return;
-  if (upload.due_time != kNever) queue_.erase({upload.due_time, upload.serial_number});
+  const Lane lane = select_lane(upload);
+  if (due_time == upload.due_time && lane == upload.lane) return;
+  if (upload.due_time != kNever)
+    get_queue(upload.lane).erase({upload.due_time, upload.serial_number});
   upload.due_time = due_time;
-  if (due_time != kNever) queue_.insert({{due_time, upload.serial_number}, &upload});
+  upload.lane = lane;
+  if (due_time != kNever) get_queue(lane).insert({{due_time, upload.serial_number}, &upload});
 }
 
-std::vector<ActiveUpload*> CommitScheduler::take_batch(TimePoint now,
+std::vector<ActiveUpload*> CommitScheduler::take_batch(Lane lane, TimePoint now,
                                                        std::uint64_t buffered_bytes) {
+  Queue& queue = get_queue(lane);
+  const std::uint64_t max_size = lane == Lane::kExpress ? kMaxExpressBatchSize : kMaxBatchSize;
   std::vector<ActiveUpload*> batch;
   std::uint64_t batch_size = 0;
   std::uint64_t largest_size = 0;
   const auto take_upload = [&](auto entry) {
     ActiveUpload& upload = *entry->second;
     upload.due_time = kNever;
-    batch_size += get_piece_size(upload);
+    batch_size += round_up(get_piece_size(upload));
     largest_size = std::max(largest_size, get_piece_size(upload));
     batch.push_back(&upload);
-    return queue_.erase(entry);
+    return queue.erase(entry);
   };
-  while (batch_size < kMaxBatchSize && get_next_deadline(buffered_bytes) <= now) {
-    take_upload(queue_.begin());
+  while (batch_size < max_size && get_next_deadline(lane, buffered_bytes) <= now) {
+    take_upload(queue.begin());
   }
-  if (largest_size < kMinParallelHashSize) return batch;
+  if (lane == Lane::kExpress || largest_size < kMinParallelHashSize) return batch;
 
   // Pieces of a similar size are committed early, to fill the lanes of the hash.
-  auto entry = queue_.begin();
-  for (std::size_t count = 0; count < 2 * kHashLaneCount && entry != queue_.end() &&
+  auto entry = queue.begin();
+  for (std::size_t count = 0; count < 2 * kHashLaneCount && entry != queue.end() &&
                               batch.size() < kHashLaneCount && batch_size < kMaxBatchSize;
        ++count) {
     entry = 4 * entry->second->pending_size >= largest_size ? take_upload(entry) : std::next(entry);
@@ -73,9 +90,11 @@ std::vector<ActiveUpload*> CommitScheduler::take_batch(TimePoint now,
   return batch;
 }
 
-TimePoint CommitScheduler::get_next_deadline(std::uint64_t buffered_bytes) const {
-  if (queue_.empty()) return kNever;
-  return buffered_bytes > config_.max_buffered_bytes ? TimePoint{} : queue_.begin()->first.first;
+TimePoint CommitScheduler::get_next_deadline(Lane lane, std::uint64_t buffered_bytes) const {
+  if (lane == Lane::kExpress) return express_queue_.empty() ? kNever : TimePoint{};
+  if (bulk_queue_.empty()) return kNever;
+  return buffered_bytes > config_.max_buffered_bytes ? TimePoint{}
+                                                     : bulk_queue_.begin()->first.first;
 }
 
 }  // namespace haul::storage

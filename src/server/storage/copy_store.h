@@ -60,7 +60,8 @@ class CopyWriter {
 };
 
 // A repair copies bytes that another replica has admitted, so only the free space limits it.
-enum class WriterPurpose : std::uint8_t { kUpload, kRepair };
+// The flushed bytes of an urgent upload share no batch with bulk data.
+enum class WriterPurpose : std::uint8_t { kUpload, kUrgentUpload, kRepair };
 
 enum class DropReason : std::uint8_t { kEvicted, kMismatched, kRemoved, kHandedOff };
 

@@ -67,7 +67,7 @@ DataLog::DataLog(JobQueue& jobs, FileSystem& file_system, Index& index, const St
       file_system_(file_system),
       index_(index),
       max_segment_bytes_(config.segment_bytes),
-      writers_(std::max(config.segment_writer_count, 1U)) {}
+      writers_(config.segment_writer_count > 1 ? config.segment_writer_count + 1 : 1) {}
 
 Expected<> DataLog::load() {
   if (index_.has_lost_records()) return {};  // The directory stays as it is.
@@ -94,10 +94,21 @@ Expected<> DataLog::load() {
   return {};
 }
 
-void DataLog::write(std::vector<BatchPiece> pieces, bool is_urgent,
+bool DataLog::is_available(const SegmentWriter& writer, Lane lane) const {
+  const bool is_reserved = writers_.size() > 1 && &writer == &writers_.back();
+  return !writer.is_busy && (lane == Lane::kExpress || !is_reserved);
+}
+
+bool DataLog::has_free_writer(Lane lane) const {
+  return std::ranges::any_of(
+      writers_, [&](const SegmentWriter& writer) { return is_available(writer, lane); });
+}
+
+void DataLog::write(std::vector<BatchPiece> pieces, Lane lane,
                     std::function<void(BatchResult)> callback) {
-  const bool prefers_preallocated = is_urgent && compute_batch_size(pieces) <= kMaxSmallAppendSize;
-  SegmentWriter& writer = acquire_writer(prefers_preallocated);
+  const bool prefers_preallocated =
+      lane == Lane::kExpress && compute_batch_size(pieces) <= kMaxSmallAppendSize;
+  SegmentWriter& writer = acquire_writer(lane, prefers_preallocated);
   jobs_.submit(
       [&file_system = file_system_, segment = writer.segment, buffer = writer.buffer,
        pieces = std::move(pieces)]() mutable {
@@ -116,10 +127,10 @@ void DataLog::write(std::vector<BatchPiece> pieces, bool is_urgent,
       });
 }
 
-DataLog::SegmentWriter& DataLog::acquire_writer(bool prefers_preallocated) {
+DataLog::SegmentWriter& DataLog::acquire_writer(Lane lane, bool prefers_preallocated) {
   SegmentWriter* best = nullptr;
   for (SegmentWriter& writer : writers_) {
-    if (writer.is_busy) continue;
+    if (!is_available(writer, lane)) continue;
     if (best == nullptr ||
         (prefers_preallocated ? writer.get_preallocated_size() > best->get_preallocated_size()
                               : writer.get_preallocated_size() < best->get_preallocated_size())) {

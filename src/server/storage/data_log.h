@@ -24,17 +24,20 @@ struct ExtentRange {
 // Pairs of a segment's number and its size.
 using SegmentSizes = std::vector<std::pair<std::uint64_t, std::uint64_t>>;
 
+// kExpress is for the short pieces that a truck waits for: small files, last bytes and urgent
+// files. They have batches of their own, and a writer that no bulk batch occupies.
+enum class Lane : std::uint8_t { kBulk, kExpress };
+
 class DataLog {
  public:
   DataLog(JobQueue& jobs, FileSystem& file_system, Index& index, const StoreConfig& config);
   // Blocks; call it once, first. Frees the segments and tails that no extent refers to.
   Expected<> load();
 
-  [[nodiscard]] bool has_free_writer() const { return busy_writer_count_ < writers_.size(); }
+  [[nodiscard]] bool has_free_writer(Lane lane) const;
   // Precondition: has_free_writer(). `callback` calls add_extents() for the pieces that it keeps.
-  // A small batch that `is_urgent` prefers preallocated space.
-  void write(std::vector<BatchPiece> pieces, bool is_urgent,
-             std::function<void(BatchResult)> callback);
+  // A small batch of kExpress prefers preallocated space.
+  void write(std::vector<BatchPiece> pieces, Lane lane, std::function<void(BatchResult)> callback);
   // Puts the extents, which start at `offset` of the copy, in the index.
   void add_extents(std::uint64_t copy_id, std::uint64_t offset, const std::vector<Extent>& extents);
 
@@ -93,7 +96,8 @@ class DataLog {
   };
 
   void submit_waiting_read();
-  SegmentWriter& acquire_writer(bool prefers_preallocated);
+  [[nodiscard]] bool is_available(const SegmentWriter& writer, Lane lane) const;
+  SegmentWriter& acquire_writer(Lane lane, bool prefers_preallocated);
   void mark_writer_busy(SegmentWriter& writer);
   void release_writer(SegmentWriter& writer, bool has_failed);
   void preallocate_segment(SegmentWriter& writer);
@@ -110,7 +114,7 @@ class DataLog {
   FileSystem& file_system_;
   Index& index_;
   std::uint64_t max_segment_bytes_;
-  std::vector<SegmentWriter> writers_;
+  std::vector<SegmentWriter> writers_;  // The last of several is only for Lane::kExpress.
   std::size_t busy_writer_count_ = 0;
   std::deque<WaitingRead> waiting_reads_;
   std::size_t submitted_read_count_ = 0;

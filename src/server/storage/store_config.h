@@ -35,7 +35,7 @@ struct StoreConfig {
   Duration min_commit_interval = 50ms;
   Duration max_commit_interval = 500ms;
   std::uint64_t max_buffered_bytes = 192 * kMebibyte;  // Above this, nothing waits.
-  std::uint32_t segment_writer_count = 4;              // Batches written concurrently.
+  std::uint32_t segment_writer_count = 4;              // Bulk batches written concurrently.
 
   // For Bloom filters and block directories: about 6 bytes for each record that it covers.
   std::uint64_t index_cache_bytes = 128 * kMebibyte;

@@ -112,6 +112,25 @@ TEST_F(StoreTest, CommitsFlushedBytesWithoutWaiting) {
   EXPECT_EQ(find_record(file.key).copy.get_stored_size(), 100U);
 }
 
+TEST_F(StoreTest, CommitsSmallAndUrgentFilesWhileBulkBatchesOccupyEveryWriter) {
+  std::vector<WriterId> bulk_writers;
+  for (int index = 0; index < 8; ++index) {
+    const TestFile file = make_test_file(fmt::format("bulk-{}", index), 9 * kMebibyte);
+    bulk_writers.push_back(open_writer(file));
+    append_range(bulk_writers.back(), file, 0, 8 * kMebibyte);
+  }
+  run_for(2ms);
+  const TestFile urgent = make_test_file("urgent", 200'000);
+  const auto writer = get_store().open_writer(
+      urgent.key, {.latest_attempt = urgent.attempt}, [](const WriterEvent&) {},
+      WriterPurpose::kUrgentUpload);
+  writer->append_data(0, urgent.content.slice(0, 100'000), std::nullopt);
+  writer->flush_data();
+  EXPECT_TRUE(upload_file(make_test_file("small", 100'000)).is_completed);
+  EXPECT_EQ(find_record(urgent.key).copy.get_stored_size(), 100'000U);
+  for (const WriterId writer_id : bulk_writers) EXPECT_EQ(get_log(writer_id).committed_offset, 0U);
+}
+
 TEST_F(StoreTest, CombinesTwoWritersAndIgnoresGapsAndExcessBytes) {
   const TestFile file = make_test_file("file", 5000);
   const WriterId first = open_writer(file);

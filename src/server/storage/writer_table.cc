@@ -115,6 +115,7 @@ void WriterTable::start_writer(const std::shared_ptr<Writer>& writer) {
   writer->phase = Writer::Phase::kOpen;
   upload.writers.push_back(writer);
   ++writer_count_;
+  upload.has_urgent_writer |= writer->purpose == WriterPurpose::kUrgentUpload;
   upload.expected_size = std::max(upload.expected_size, get_expected_size(upload, *writer));
   upload.writer_state = upload.writer_state ? merge_states(*upload.writer_state, writer->state)
                                             : std::move(writer->state);

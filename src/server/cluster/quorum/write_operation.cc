@@ -43,12 +43,13 @@ WriteOperation::WriteOperation(Context& context, WriteResources& resources,
       resources_(resources),
       writer_id_(writer_id),
       known_committed_offset_(request.known_committed_offset),
-      stream_{.channel = select_channel(request),
-              .opening = {std::move(request.key), request.ordinal, request.expected_size,
-                          request.expected_sha256, request.modification_time_ns,
-                          request.checks_order, request.recording_start_ns,
-                          std::move(request.labels), request.known_committed_offset > 0},
-              .window = AppendWindow(resources.retained_bytes)},
+      stream_{
+          .channel = select_channel(request),
+          .opening = {std::move(request.key), request.ordinal, request.expected_size,
+                      request.expected_sha256, request.modification_time_ns, request.checks_order,
+                      request.recording_start_ns, std::move(request.labels),
+                      request.known_committed_offset > 0, request.priority > 0},
+          .window = AppendWindow(resources.retained_bytes)},
       progress_time_(context.now) {}
 
 void WriteOperation::append_data(const ingest::AppendRequest& request) {

@@ -113,6 +113,8 @@ ReplicaWriter::ReplicaWriter(Services& services, ServerId entry_server, Operatio
                          opening.recording_start_ns, opening.modification_time_ns),
                      .declared_labels = declare_labels(opening)},
       checks_order_(opening.checks_order),
+      purpose_(opening.is_urgent ? storage::WriterPurpose::kUrgentUpload
+                                 : storage::WriterPurpose::kUpload),
       is_resumed_(opening.is_resumed),
       record_{opening.key} {
   attempt_state_.is_start_estimated =
@@ -284,7 +286,8 @@ void ReplicaWriter::open_copy_writer() {
       if (self && self->writer_ && self->writer_number_ == number) self->handle_writer_event(event);
     });
   };
-  writer_ = context_.store.open_writer(get_key(), attempt_state_, std::move(handle_event));
+  writer_ =
+      context_.store.open_writer(get_key(), attempt_state_, std::move(handle_event), purpose_);
 }
 
 void ReplicaWriter::handle_writer_event(const storage::WriterEvent& event) {
