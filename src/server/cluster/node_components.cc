@@ -22,7 +22,7 @@ Expected<> Node::Components::load_metadata() {
   context.store.add_observer([this](const storage::UploadRecord& record) {
     context.post_event([this, record] {
       copies.handle_record(record);
-      merger.handle_record(record);
+      recent_changes.add_change(record, merger.handle_record(record));
       writers.handle_record(record);
       repairs.handle_record(record);
       audit.handle_record(record);
@@ -88,6 +88,7 @@ void Node::Components::adopt_map(const ClusterMap& map) {
   }
   copies.forget_stale_partitions();
   merger.forget_records();
+  recent_changes.forget_changes();
   audit.handle_map_change();
   health.publish_routes();
   restart_exchanges();

@@ -51,7 +51,8 @@ struct Node::Components {
   ReplicaService replica{context, catch_up_state, copies, repairs};
   GrantService grants{context, copies};
   Voter voter{context, catch_up_state};
-  ChangeFeed change_feed{context, catch_up_state, metadata, manifest_cursors};
+  RecentChanges recent_changes{context};
+  ChangeFeed change_feed{context, catch_up_state, metadata, manifest_cursors, recent_changes};
   ChangeMerger merger{context, copies};
   CatchUp catch_up{context, catch_up_state, metadata, manifest_cursors, merger};
   AgeMerger age_merger{context, catch_up_state};

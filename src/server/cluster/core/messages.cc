@@ -31,8 +31,12 @@ std::size_t estimate_content_size(const SyncReply& reply) {
   return reply.copy ? estimate_size({}, reply.copy->state) : 0;
 }
 
+std::size_t estimate_content_size(const ChangesRequest& request) {
+  return 12 * request.selected_digests.size();
+}
+
 std::size_t estimate_content_size(const ChangesReply& reply) {
-  std::size_t size = 24 * reply.manifest_cursors.size();
+  std::size_t size = 24 * (reply.manifest_cursors.size() + reply.digests.size());
   for (const Change& change : reply.changes) size += estimate_size(change.key, change.state);
   return size;
 }

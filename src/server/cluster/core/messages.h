@@ -214,7 +214,10 @@ struct ChangesRequest {
   ChangeCursor cursor;
   std::optional<VersionKey> after;
   bool needs_manifest_cursors = false;
-  HAUL_FIELDS(cursor, after, needs_manifest_cursors)
+  // Without `after`. The peer may answer either with an ordinary first page instead.
+  bool accepts_digests = false;
+  std::vector<std::uint64_t> selected_digests;  // Of that answer: only their records are needed.
+  HAUL_FIELDS(cursor, after, needs_manifest_cursors, accepts_digests, selected_digests)
 };
 
 struct Change {
@@ -222,6 +225,13 @@ struct Change {
   UploadState state;
   std::int64_t age_ns = 0;  // See storage/proven_age.h.
   HAUL_FIELDS(key, state, age_ns)
+};
+
+// Stands for a Change. See ChangeMerger::handle_record().
+struct ChangeDigest {
+  std::uint64_t digest = 0;
+  std::int64_t age_ns = 0;
+  HAUL_FIELDS(digest, age_ns)
 };
 
 struct KnownIncarnation {
@@ -301,6 +311,8 @@ struct SourceStanding {
               incarnations, may_lack_history, needs_archive_check, unfilled_partitions)
 };
 
+enum class ChangesForm : std::uint8_t { kPage = 0, kDigests = 1, kSelection = 2 };
+
 struct ChangesReply {
   std::optional<VersionKey> after;  // From the request.
   bool is_refused = false;          // For now.
@@ -308,7 +320,9 @@ struct ChangesReply {
   std::vector<Change> changes;
   std::optional<VersionKey> next;
   std::vector<catalog::ManifestCursor> manifest_cursors;  // On the first page, if requested.
-  HAUL_FIELDS(after, is_refused, source, changes, next, manifest_cursors)
+  ChangesForm form = ChangesForm::kPage;
+  std::vector<ChangeDigest> digests;  // Of every change in the pass, instead of `changes`.
+  HAUL_FIELDS(after, is_refused, source, changes, next, manifest_cursors, form, digests)
 };
 
 struct ListRequest {

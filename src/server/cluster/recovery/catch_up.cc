@@ -12,6 +12,8 @@ constexpr std::size_t kMaxExtraMergeCount = 8;
 // Frames announce only the streams that are being written. The cursors of the others come with the
 // first few merges after the archive check, and again after this many.
 constexpr std::size_t kManifestCursorMergeInterval = 256;
+// With more unknown digests, a scan costs less than the reads of their records.
+constexpr std::size_t kMaxSelectedDigestCount = 4096;
 // What one pass may take before the server stops vouching for its copies.
 constexpr Duration kMaxPassTime = 2s;
 
@@ -29,6 +31,7 @@ class CatchUp::MergeOperation final : public Operation {
     had_fence_ = owner_.state_.has_fence();
     request_.cursor = owner_.metadata_.get_cursor(peer_);
     request_.needs_manifest_cursors = owner_.is_cursor_merge_due();
+    request_.accepts_digests = !owner_.state_.needs_merge(peer_);
     request_page();
   }
 
@@ -40,16 +43,21 @@ class CatchUp::MergeOperation final : public Operation {
     auto* reply = std::get_if<ChangesReply>(&body);
     if (reply == nullptr || sender != peer_ || !is_awaited_ || reply->after != request_.after)
       return;
+    // A selection completes only the digests from which it was made.
+    if (reply->form != ChangesForm::kPage && reply->form != get_expected_form()) return;
     is_awaited_ = false;
     if (reply->is_refused) return start_timer(kRefusalBackoff.get_delay(refusal_count_++));
     for (const catalog::ManifestCursor& cursor : reply->manifest_cursors) {
       owner_.manifest_cursors_.adopt_cursor(cursor);
     }
-    if (!request_.after) {
+    if (!request_.after && reply->form != ChangesForm::kSelection) {
       source_ = std::move(reply->source);
     } else if (reply->source.incarnation != source_.incarnation) {
       return start_next_pass();
     }
+    if (reply->form == ChangesForm::kDigests) return select_changes(reply->digests);
+    request_.accepts_digests = false;
+    request_.selected_digests.clear();
     request_.after = std::move(reply->next);
     change_count_ += reply->changes.size();
     owner_.merger_.merge_changes(std::move(reply->changes),
@@ -62,8 +70,24 @@ class CatchUp::MergeOperation final : public Operation {
   void handle_timeout() override { is_at_end_ ? start_next_pass() : request_page(); }
 
  private:
+  [[nodiscard]] ChangesForm get_expected_form() const {
+    if (!request_.accepts_digests) return ChangesForm::kPage;
+    return request_.selected_digests.empty() ? ChangesForm::kDigests : ChangesForm::kSelection;
+  }
+
+  void select_changes(const std::vector<ChangeDigest>& digests) {
+    change_count_ += digests.size();
+    request_.selected_digests = owner_.merger_.select_unknown_digests(digests);
+    if (request_.selected_digests.empty()) return finish_page({});
+    if (request_.selected_digests.size() > kMaxSelectedDigestCount) {
+      request_.accepts_digests = false;
+      request_.selected_digests.clear();
+    }
+    request_page();
+  }
+
   void request_page() {
-    if (!request_.after) start_time_ = context_.now;
+    if (!request_.after && change_count_ == 0) start_time_ = context_.now;
     is_awaited_ = true;
     context_.send_message(peer_, get_id(), request_);
   }

@@ -22,6 +22,62 @@ void ChangeFeed::handle_request(const Requester& requester, const ChangesRequest
     catch_up_state_.describe_partitions(requester.server, reply.source);
     reply.source.incarnations = context_.list_incarnations();
   }
+  if (request.after || !request.accepts_digests)
+    return scan_page(requester, request, std::move(reply));
+  // After the events that report the changes up to reply.source.change_sequence.
+  context_.post_event([this, requester, request, reply = std::move(reply)]() mutable {
+    send_recent_changes(requester, request, std::move(reply));
+  });
+}
+
+void ChangeFeed::send_recent_changes(const Requester& requester, const ChangesRequest& request,
+                                     ChangesReply reply) {
+  if (!recent_changes_.covers_cursor(request.cursor))
+    return scan_page(requester, request, std::move(reply));
+  if (!request.selected_digests.empty())
+    return send_selection(requester, request, std::move(reply));
+  reply.form = ChangesForm::kDigests;
+  reply.digests = recent_changes_.list_digests(request.cursor, requester.server);
+  context_.send_reply(requester, std::move(reply));
+}
+
+// Whatever keeps it from sending each selected record in one reply makes it send a page.
+void ChangeFeed::send_selection(const Requester& requester, const ChangesRequest& request,
+                                ChangesReply reply) {
+  struct Selection {
+    ChangesRequest request;
+    ChangesReply reply;
+    std::size_t pending_count = 0;
+    std::size_t byte_count = 0;
+  };
+  std::vector<VersionKey> keys =
+      recent_changes_.find_keys(request.cursor, request.selected_digests);
+  if (keys.size() != request.selected_digests.size())
+    return scan_page(requester, request, std::move(reply));
+  const auto selection =
+      std::make_shared<Selection>(Selection{request, std::move(reply), keys.size()});
+  const auto add_record = [this, requester, selection](Expected<storage::UploadRecord> record) {
+    std::vector<Change>& changes = selection->reply.changes;
+    if (record && record->state != UploadState() && selection->byte_count < kMaxPageBytes) {
+      selection->byte_count += estimate_size(record->key, record->state);
+      const Duration age = storage::compute_age(*record, context_.store.get_uptime());
+      changes.push_back({std::move(record->key), std::move(record->state), age.count()});
+    }
+    if (--selection->pending_count > 0) return;
+    if (changes.size() < selection->request.selected_digests.size()) {
+      changes.clear();
+      return scan_page(requester, selection->request, std::move(selection->reply));
+    }
+    std::ranges::sort(changes, {}, &Change::key);
+    selection->reply.form = ChangesForm::kSelection;
+    context_.send_reply(requester, std::move(selection->reply));
+  };
+  for (VersionKey& key : keys)
+    context_.store.find_record(std::move(key), context_.defer_callback(add_record));
+}
+
+void ChangeFeed::scan_page(const Requester& requester, const ChangesRequest& request,
+                           ChangesReply reply) {
   auto send_page = [this, requester,
                     reply = std::move(reply)](Expected<storage::ScanPage> page) mutable {
     reply.is_refused = !page;

@@ -11,25 +11,41 @@ constexpr std::ptrdiff_t kMinScannedRunLength = 16;
 
 std::uint64_t ChangeMerger::compute_digest(const VersionKey& key, const UploadState& state) {
   encoded_state_.clear();
-  append_tagged(encoded_state_, state);
-  return absl::HashOf(key.tie_fields(), to_string_view(encoded_state_));
+  tagged::write_value(encoded_state_, 1, key);
+  tagged::write_value(encoded_state_, 2, state);
+  return storage::to_prefix_digest(compute_sha256(encoded_state_));
 }
 
-void ChangeMerger::handle_record(const storage::UploadRecord& record) {
-  if (context_.config.is_single) return;
+std::uint64_t ChangeMerger::handle_record(const storage::UploadRecord& record) {
+  if (context_.config.is_single) return 0;
   if (digests_[0].size() == kMaxDigestCount) digests_[1] = std::exchange(digests_[0], {});
-  digests_[0][compute_digest(record.key, record.state)] = Duration(record.age_anchor_ns);
+  const std::uint64_t digest = compute_digest(record.key, record.state);
+  digests_[0][digest] = Duration(record.age_anchor_ns);
+  return digest;
+}
+
+bool ChangeMerger::is_known(const ChangeDigest& change) const {
+  return std::ranges::any_of(digests_, [&](const auto& anchors) {
+    const auto anchor = anchors.find(change.digest);
+    return anchor != anchors.end() &&
+           !storage::should_adopt_age(context_.store.get_uptime() - anchor->second,
+                                      Duration(change.age_ns));
+  });
+}
+
+std::vector<std::uint64_t> ChangeMerger::select_unknown_digests(
+    const std::vector<ChangeDigest>& digests) {
+  std::vector<std::uint64_t> unknown;
+  for (const ChangeDigest& change : digests) {
+    if (!is_known(change)) unknown.push_back(change.digest);
+  }
+  context_.counters.received_change_count += digests.size() - unknown.size();
+  return unknown;
 }
 
 void ChangeMerger::omit_known_changes(Page& page) {
   std::erase_if(page.changes, [&](const Change& change) {
-    const std::uint64_t digest = compute_digest(change.key, change.state);
-    return std::ranges::any_of(digests_, [&](const auto& anchors) {
-      const auto anchor = anchors.find(digest);
-      return anchor != anchors.end() &&
-             !storage::should_adopt_age(context_.store.get_uptime() - anchor->second,
-                                        Duration(change.age_ns));
-    });
+    return is_known({compute_digest(change.key, change.state), change.age_ns});
   });
 }
 

@@ -14,8 +14,12 @@ class ChangeMerger {
 
   // `changes` are in key order. The callback never runs inside this call.
   void merge_changes(std::vector<Change> changes, Callback<> callback);
-  // The store's observer.
-  void handle_record(const storage::UploadRecord& record);
+  // Those of `digests` whose records this disk may lack.
+  [[nodiscard]] std::vector<std::uint64_t> select_unknown_digests(
+      const std::vector<ChangeDigest>& digests);
+  // The store's observer. Returns the digest of the key and the state, which is the same on every
+  // server.
+  std::uint64_t handle_record(const storage::UploadRecord& record);
   // Call it after a change of the map, which may return records that this server has erased.
   void forget_records() { digests_ = {}; }
 
@@ -28,6 +32,7 @@ class ChangeMerger {
   };
 
   [[nodiscard]] std::uint64_t compute_digest(const VersionKey& key, const UploadState& state);
+  [[nodiscard]] bool is_known(const ChangeDigest& change) const;
   void omit_known_changes(Page& page);
   void finish_scan(const std::shared_ptr<Page>& page);
   void finish_merge(Page& page);
