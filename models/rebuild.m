@@ -15,6 +15,7 @@ const
   RECORD_ONLY_VERIFIED: true;   -- an unverified disk records no position
   CHECK_AFTER_RESTART: true;    -- replicas that have all restarted read the recent manifests
   UNVERIFIED_SUSPENDS: true;    -- false: it grants epochs to agents with state, as an unchecked one does
+  VOTERS_KEEP_RUNNING: false;   -- they know every epoch (voters.m), so nothing is suspended for a backup
   UNCHECKED_REFUSES_QUERIES: true;
   UNCHECKED_REFUSES_GRANTS: true; -- of names, and of epochs for agents without state
   CHECKED_SOURCE_COUNT: 2;      -- merging from this many checked replicas replaces the read
@@ -69,7 +70,7 @@ begin return has_pass(r) | hosts[r].disk.is_unfilled & has_verified_source(r); e
 function is_suspended(): boolean;
 begin
   return exists r: Replica do
-    UNVERIFIED_SUSPENDS & has_pass(r) & servers[r].standing = UNVERIFIED | has_full_pass(r) end;
+    UNVERIFIED_SUSPENDS & !VOTERS_KEEP_RUNNING & has_pass(r) & servers[r].standing = UNVERIFIED | has_full_pass(r) end;
 end;
 -- Two current replicas, or a single server, would serve a request although neither knows some file.
 function misses_file(excludes_pending: boolean): boolean;
@@ -192,7 +193,7 @@ invariant "exported_file_is_known" !misses_file(UNCHECKED_REFUSES_QUERIES);
 invariant "latest_version_is_known" !misses_file(UNCHECKED_REFUSES_GRANTS);
 
 -- An agent's own record of its epoch may be a backup too. Old hosts and missed commits need that record.
-invariant "highest_epoch_is_known" OLD_HOSTS | MISSED_COMMITS | !misses_file(false);
+invariant "highest_epoch_is_known" VOTERS_KEEP_RUNNING | OLD_HOSTS | MISSED_COMMITS | !misses_file(false);
 
 -- Uploads of agents wait for the archive only if some disk may be a backup.
 invariant "restart_suspends_nothing"

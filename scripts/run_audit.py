@@ -7,7 +7,6 @@ record. Needs root, etcd, nftables, loop devices, 6 GB of disk and about 4 minut
 
 import argparse
 import collections
-import json
 import math
 import statistics
 import sys
@@ -17,12 +16,10 @@ from pathlib import Path
 sys.path.append(str(Path(__file__).resolve().parents[1] / "tests"))
 
 from audit.progress_checks import get_link_outage, get_longest_gap  # noqa: E402
-from audit.record import Entry, Recorder, read_record, select_entries  # noqa: E402
+from audit.record import Entry, Recorder, check_record, read_record, select_entries  # noqa: E402
 from audit.tampering import TAMPERINGS, VARIANT_TAMPERINGS  # noqa: E402
 from audit.variants import SCENARIOS  # noqa: E402
 from harness import Testbed  # noqa: E402
-
-MAX_PRINTED_VIOLATIONS = 5
 
 
 def record_scenario(directory: Path, options: argparse.Namespace) -> Path:
@@ -62,26 +59,6 @@ def print_summary(record: list[Entry]) -> None:
                  if send["exit_code"] == 75))
 
 
-def check_record(record: list[Entry]) -> bool:
-    """Prints each check's verdict, and returns whether all passed."""
-    is_clean = True
-    serialized_record = json.dumps(record)
-    tamperings = dict(TAMPERINGS)
-    for scenario in select_entries(record, "scenario"):
-        tamperings |= VARIANT_TAMPERINGS.get(scenario["name"], {})
-    for check, tamper_record in tamperings.items():
-        violations = list(check(record))
-        tampered_record = json.loads(serialized_record)
-        tamper_record(tampered_record)
-        is_sensitive = bool(set(check(tampered_record)) - set(violations))
-        print(f"{check.__name__}: {len(violations)} violations; tampering "
-              f"{'detected' if is_sensitive else 'NOT DETECTED'}")
-        for violation in violations[:MAX_PRINTED_VIOLATIONS]:
-            print(f"    {violation}")
-        is_clean &= is_sensitive and not violations
-    return is_clean
-
-
 def main() -> int:
     parser = argparse.ArgumentParser(description=__doc__)
     parser.add_argument("--seed", type=int, default=1, help="for files, links and commands")
@@ -99,7 +76,10 @@ def main() -> int:
     record = read_record(options.record or record_scenario(
         Path(tempfile.mkdtemp(prefix="haul-audit-", dir=options.directory)).resolve(), options))
     print_summary(record)
-    is_clean = check_record(record)
+    tamperings = dict(TAMPERINGS)
+    for scenario in select_entries(record, "scenario"):
+        tamperings |= VARIANT_TAMPERINGS.get(scenario["name"], {})
+    is_clean = check_record(record, tamperings)
     print("audit passed" if is_clean else "audit FAILED")
     return 0 if is_clean else 1
 

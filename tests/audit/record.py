@@ -3,10 +3,12 @@
 import hashlib
 import json
 import time
+from collections.abc import Callable, Iterator, Mapping
 from pathlib import Path
 from typing import Any
 
 Entry = dict[str, Any]
+MAX_PRINTED_VIOLATIONS = 5
 
 
 def generate_content(seed: str, size: int) -> bytes:
@@ -21,6 +23,24 @@ def select_entries(record: list[Entry], kind: str, **fields: object) -> list[Ent
 
 def read_record(path: Path) -> list[Entry]:
     return [json.loads(line) for line in path.read_text().splitlines()]
+
+
+def check_record(record: list[Entry], tamperings: Mapping[
+        Callable[[list[Entry]], Iterator[str]], Callable[[list[Entry]], object]]) -> bool:
+    """Prints each check's verdict. True if all pass, and each reports its tampered record."""
+    is_clean = True
+    serialized_record = json.dumps(record)
+    for check, tamper_record in tamperings.items():
+        violations = list(check(record))
+        tampered_record = json.loads(serialized_record)
+        tamper_record(tampered_record)
+        is_sensitive = bool(set(check(tampered_record)) - set(violations))
+        print(f"{check.__name__}: {len(violations)} violations; tampering "
+              f"{'detected' if is_sensitive else 'NOT DETECTED'}")
+        for violation in violations[:MAX_PRINTED_VIOLATIONS]:
+            print(f"    {violation}")
+        is_clean &= is_sensitive and not violations
+    return is_clean
 
 
 class Recorder:

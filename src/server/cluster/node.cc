@@ -195,7 +195,7 @@ ServerReport Node::get_report() const {
     }
   }
   return {
-      .is_alive = components.health.is_working() && !context.cluster_mismatch,
+      .is_alive = components.health.is_working() && !context.recovery.get_cluster_mismatch(),
       .finished_epoch = components.audit.get_finished_epoch(),
       .merged_epoch = has_merged ? context.placement->get_map().epoch : 0,
       .space = std::move(space),

@@ -51,8 +51,9 @@ Expected<> Node::Components::load_metadata() {
 
 Expected<> Node::Components::update_map(const ClusterMap& map) {
   HAUL_CHECK(!context.config.is_single);
-  context.cluster_mismatch = identity.find_mismatch(map);
-  if (context.cluster_mismatch) return make_unexpected(*context.cluster_mismatch);
+  const std::optional<Error> mismatch = identity.find_mismatch(map);
+  context.recovery.set_cluster_mismatch(mismatch);
+  if (mismatch) return make_unexpected(*mismatch);
   HAUL_TRY(offer_map(map));
   // An older map shows that its source has lost changes, or that this disk is another cluster's.
   if (map.version == context.get_map_version()) {
@@ -240,10 +241,8 @@ void Node::Components::handle_frame(ServerId sender, PeerFrame& frame) {
   }
   if (reception.needs_resend) notified_map_versions_.erase(sender);
   if (reception.is_authentic) handle_condition(sender, link.get_condition());
-  if (reception.is_authentic && context.shares_map(sender) &&
-      catch_up_state.note_predecessor(sender, frame.recipient_predecessor)) {
-    context.recovery.mark_checked();
-    voter.resume_predecessor();
+  if (reception.is_authentic && frame.recipient_predecessor != 0 && context.shares_map(sender)) {
+    handle_predecessor(sender, frame);
   }
   if (reception.needs_resend) resends_.handle_loss(context.now, sender);
   if (!reception.is_deliverable || !context.condition.shares_cluster(frame.condition)) return;
@@ -252,6 +251,13 @@ void Node::Components::handle_frame(ServerId sender, PeerFrame& frame) {
       handle_message(sender, message);
     }
   }
+}
+
+void Node::Components::handle_predecessor(ServerId sender, const PeerFrame& frame) {
+  if (frame.condition.is_recovered_voter) context.recovery.note_running_voter(sender);
+  if (!catch_up_state.note_predecessor(sender, frame.recipient_predecessor)) return;
+  context.recovery.mark_checked();
+  voter.resume_predecessor();
 }
 
 void Node::Components::resend_requests(ServerId peer) {
@@ -354,7 +360,9 @@ bool Node::Components::may_lack_copies(TimePoint now) const {
 }
 
 std::string Node::Components::find_unready_cause() const {
-  if (context.cluster_mismatch) return context.cluster_mismatch->message;
+  if (const std::optional<Error>& mismatch = context.recovery.get_cluster_mismatch()) {
+    return mismatch->message;
+  }
   if (!context.placement) return "the cluster map is not known yet";
   if (!metadata.get_cluster_id() && (!context.config.is_single || restoration.is_needed())) {
     return identity.describe_search();

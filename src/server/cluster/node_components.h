@@ -76,6 +76,7 @@ struct Node::Components {
   // Ends every subscription, and repeats every request, in both directions.
   void restart_exchanges();
   void handle_frame(ServerId sender, PeerFrame& frame);
+  void handle_predecessor(ServerId sender, const PeerFrame& frame);
   void resend_requests(ServerId peer);
   void handle_condition(ServerId sender, const ServerCondition& condition);
   void handle_message(ServerId sender, PeerMessage& message);

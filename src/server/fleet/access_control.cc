@@ -68,7 +68,7 @@ AccessState AccessControl::compute_state() const {
 }
 
 bool AccessControl::confirm_revocations(TimePoint now, const std::vector<std::string>& servers) {
-  start_comparisons(now, servers);
+  compare_with_replicas(now, servers);
   if (now >= next_majority_update_time_) update_majority_time(now);
   return is_confirmed(now, servers);
 }
@@ -86,47 +86,82 @@ void AccessControl::authorize_holder(TimePoint now, const tls::Identity& holder,
     callback(make_error(ErrorCause::kPermissionDenied, "the certificate is revoked (serial={})",
                         holder.serial));
   };
-  std::vector<std::string> servers = peers_.value_or(std::vector<std::string>{});
+  std::vector<std::string> servers;
+  if (peers_ && replicator_.count_required_witnesses() == 0) servers = *peers_;
   if (confirm_revocations(now, servers)) return check_serial({});
   wait_for_revocations(now, std::move(servers), std::move(check_serial));
 }
 
-void AccessControl::start_comparisons(TimePoint now, const std::vector<std::string>& servers) {
-  for (const std::string& server : servers) {
-    Comparison& comparison = comparisons_[server];
-    if (comparison.is_running || now < comparison.next_time) continue;
-    comparison.is_running = true;
-    revocations_.compare_access(server, [this, now, &comparison](bool is_success) {
-      comparison.is_running = false;
-      comparison.next_time =
-          now + (is_success ? kMaxConfirmationAge / 2 : kComparisonRetryInterval);
-      if (!is_success) return;
-      comparison.confirmed_time = now;
-      next_release_time_ = {};
-    });
-  }
+void AccessControl::start_comparison(TimePoint now, const std::string& server) {
+  Comparison& comparison = comparisons_[server];
+  if (comparison.start_time || now < comparison.next_time) return;
+  comparison.start_time = now;
+  revocations_.compare_access(server, [this, now, &comparison](bool is_success) {
+    comparison.start_time.reset();
+    comparison.next_time = now + (is_success ? kMaxConfirmationAge / 2 : kComparisonRetryInterval);
+    if (!is_success) return;
+    comparison.confirmed_time = now;
+    next_release_time_ = {};
+  });
 }
 
-// Visits every peer, so it does not run for each request.
+void AccessControl::compare_with_replicas(TimePoint now, const std::vector<std::string>& servers) {
+  const TimePoint earliest_time = now - kMaxConfirmationAge / 2;
+  if (has_confirmed_server(servers, earliest_time)) return;
+  for (const std::string& server : servers) {
+    const std::optional<PeerDigest> peer = read_digest_ ? read_digest_(server) : std::nullopt;
+    if (peer && peer->digest == revocations_.get_access_digest()) {
+      comparisons_[server].frame_time = peer->arrival_time;
+    }
+  }
+  if (has_confirmed_server(servers, earliest_time)) return;
+  for (const std::string& server : servers) start_comparison(now, server);
+}
+
+// Visits every voter, so it does not run for each request. While its confirmation is valid, it
+// asks only as many as it needs, those that answered last.
 void AccessControl::update_majority_time(TimePoint now) {
   if (!peers_) return;
   next_majority_update_time_ = now + kComparisonRetryInterval;
-  start_comparisons(now, *peers_);
-  std::vector<std::optional<TimePoint>> times{kNever};  // This server's is never too old.
-  for (const std::string& peer : *peers_) {
-    if (replicator_.is_voter(peer)) times.push_back(comparisons_[peer].confirmed_time);
+  std::vector<std::string> voters;
+  std::ranges::remove_copy(replicator_.get_roles().voters, std::back_inserter(voters),
+                           server_name_);
+  // Each server starts at another voter.
+  if (!voters.empty()) {
+    const std::size_t rank = replicator_.select_unique_version(0) % voters.size();
+    std::ranges::rotate(voters, voters.begin() + static_cast<std::ptrdiff_t>(rank));
   }
-  std::ranges::sort(times, std::greater());
-  majority_time_ = times[std::min(replicator_.count_required_witnesses(), times.size() - 1)];
+  std::ranges::stable_sort(voters, std::greater(), [this](const std::string& voter) {
+    return comparisons_[voter].confirmed_time;
+  });
+  const std::size_t required_count =
+      std::min(replicator_.count_required_witnesses(), voters.size());
+  majority_time_ =
+      required_count == 0 ? kNever : comparisons_[voters[required_count - 1]].confirmed_time;
+  std::size_t expected_count = 0;
+  for (const std::string& voter : voters) {
+    if (expected_count >= required_count && majority_time_ >= now - kMaxConfirmationAge) break;
+    start_comparison(now, voter);
+    const Comparison& comparison = comparisons_[voter];
+    const bool is_expected = comparison.confirmed_time > now - kMaxConfirmationAge / 2 ||
+                             comparison.start_time > now - kComparisonRetryInterval;
+    expected_count += is_expected ? 1 : 0;
+  }
 }
 
-bool AccessControl::is_confirmed(TimePoint time, const std::vector<std::string>& servers) const {
-  if (!state_.is_current || is_stale_ || majority_time_ < time - kMaxConfirmationAge) return false;
+bool AccessControl::has_confirmed_server(const std::vector<std::string>& servers,
+                                         TimePoint earliest_time) const {
   return servers.empty() || std::ranges::any_of(servers, [&](const std::string& server) {
            const auto comparison = comparisons_.find(server);
            return comparison != comparisons_.end() &&
-                  comparison->second.confirmed_time >= time - kMaxConfirmationAge;
+                  std::max(comparison->second.confirmed_time, comparison->second.frame_time) >=
+                      earliest_time;
          });
+}
+
+bool AccessControl::is_confirmed(TimePoint time, const std::vector<std::string>& servers) const {
+  return state_.is_current && !is_stale_ && majority_time_ >= time - kMaxConfirmationAge &&
+         has_confirmed_server(servers, time - kMaxConfirmationAge);
 }
 
 void AccessControl::process(TimePoint now) {
@@ -157,7 +192,7 @@ void AccessControl::release_waiters(TimePoint now) {
           "too few other servers have answered within {} s, so this one may lack a revocation",
           kConfirmationTimeout / 1s));
     } else {
-      start_comparisons(now, waiter->servers);
+      compare_with_replicas(now, waiter->servers);
       ++waiter;
       continue;
     }

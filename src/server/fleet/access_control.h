@@ -20,6 +20,13 @@ struct AccessState {
 // `store`, `replicator` and `random` must outlive it.
 class AccessControl final : public Task {
  public:
+  // What a peer's latest frame says. See RevocationReplicator::get_access_digest().
+  struct PeerDigest {
+    std::uint64_t digest = 0;
+    TimePoint arrival_time;
+  };
+  using DigestReader = std::function<std::optional<PeerDigest>(const std::string& server)>;
+
   // `handle_change` runs inside process() after get_state() has changed.
   AccessControl(std::string server_name, DocumentStore& store, DocumentReplicator& replicator,
                 RandomSource& random, std::function<void()> handle_change);
@@ -29,14 +36,16 @@ class AccessControl final : public Task {
                        std::set<std::string> suspended_trucks);
   // Only these servers' suspensions apply, so those of a server that has left the map end.
   void set_peers(std::vector<std::string> peers);
+  // Spares the comparisons with the replicas to which uploads are flowing.
+  void set_digest_reader(DigestReader read_digest) { read_digest_ = std::move(read_digest); }
   void handle_document_change(const Document& document);
   [[nodiscard]] const AccessState& get_state() const { return state_; }
   [[nodiscard]] RevocationReplicator& get_revocations() { return revocations_; }
   [[nodiscard]] std::uint64_t get_change_count() const { return change_count_; }
 
   // True if get_state() is current, and has all that one of `servers`, if there is any, and a
-  // member of every majority had at most 0.5 s before `now`. Asks them if that will soon be too
-  // long ago.
+  // member of every majority of the voters had at most 0.5 s before `now`. Asks them if that will
+  // soon be too long ago.
   [[nodiscard]] bool confirm_revocations(TimePoint now, const std::vector<std::string>& servers);
   // Calls `callback` inside process() once the same holds for `now`, or fails with kUnavailable.
   void wait_for_revocations(TimePoint now, std::vector<std::string> servers,
@@ -51,8 +60,9 @@ class AccessControl final : public Task {
  private:
   struct Comparison {
     std::optional<TimePoint> confirmed_time;  // When the last one that found no difference began.
+    std::optional<TimePoint> frame_time;      // When the last frame with an equal digest arrived.
+    std::optional<TimePoint> start_time;      // Of the running one.
     TimePoint next_time;
-    bool is_running = false;
   };
   struct Waiter {
     TimePoint time;
@@ -60,8 +70,11 @@ class AccessControl final : public Task {
     ResultCallback callback;
   };
 
-  void start_comparisons(TimePoint now, const std::vector<std::string>& servers);
+  void start_comparison(TimePoint now, const std::string& server);
+  void compare_with_replicas(TimePoint now, const std::vector<std::string>& servers);
   void update_majority_time(TimePoint now);
+  [[nodiscard]] bool has_confirmed_server(const std::vector<std::string>& servers,
+                                          TimePoint earliest_time) const;
   [[nodiscard]] bool is_confirmed(TimePoint time, const std::vector<std::string>& servers) const;
   void update_state(TimePoint now);
   void release_waiters(TimePoint now);
@@ -77,6 +90,7 @@ class AccessControl final : public Task {
   DocumentReplicator& replicator_;
   RevocationReplicator revocations_;
   std::function<void()> handle_change_;
+  DigestReader read_digest_;
   std::optional<std::vector<std::string>> peers_;
   std::set<std::string> local_suspended_trucks_;
   AccessState state_;

@@ -12,7 +12,8 @@ namespace haul::fleet {
 struct CompareRequest {
   std::uint64_t table_digest = 0;
   std::string sender;  // If set, a recipient whose table differs also fetches from this server.
-  HAUL_FIELDS(table_digest, sender)
+  bool needs_voter_digest = false;  // The replies to the other requests always have it.
+  HAUL_FIELDS(table_digest, sender, needs_voter_digest)
 };
 
 // The reply has the `documents` of these buckets that are absent from `known` or supersede it.
@@ -54,8 +55,9 @@ struct DocumentReply {
   std::uint64_t access_digest = 0;
   std::uint64_t revocation_digest = 0;
   Buffer revocation_page;
+  std::uint64_t voter_digest = 0;  // A reply counts for a majority only under the same voters.
   HAUL_FIELDS(bucket_digests, documents, truncated_bucket, access_digest, revocation_digest,
-              revocation_page)
+              revocation_page, voter_digest)
 };
 
 }  // namespace haul::fleet

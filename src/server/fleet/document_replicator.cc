@@ -4,6 +4,7 @@
 #include <limits>
 #include <utility>
 
+#include "base/sha256.h"
 #include "server/fleet/revocations.h"
 
 namespace haul::fleet {
@@ -70,28 +71,31 @@ DocumentReplicator::DocumentReplicator(std::string server_name, DocumentStore& s
       send_request_(std::move(send_request)),
       read_unix_seconds_(std::move(read_unix_seconds)) {}
 
-void DocumentReplicator::set_peers(std::vector<std::string> peers,
-                                   std::set<std::string> drained_servers) {
-  if (peers == peers_ && drained_servers == drained_servers_) return;
-  peers_ = std::move(peers);
-  drained_servers_ = std::move(drained_servers);
-  if (auto error = std::exchange(load_error_, {}); error && peers_->empty()) {
+void DocumentReplicator::set_roles(ServerRoles roles) {
+  if (std::exchange(has_roles_, true) && roles == roles_) return;
+  if (!is_voter(server_name_) && roles.voters.contains(server_name_)) {
+    is_current_ = false;
+    fetched_peers_.clear();
+  }
+  roles_ = std::move(roles);
+  const std::vector<std::string> voters(roles_.voters.begin(), roles_.voters.end());
+  voter_digest_ = load_big_endian<std::uint64_t>(compute_sha256(encode(voters)).data());
+  if (auto error = std::exchange(load_error_, {}); error && roles_.peers.empty()) {
     loss_error_ = {ErrorCause::kUnavailable,
                    fmt::format("orders to trucks may be missing: {}; restore or delete the file, "
                                "restart the server, and repeat any lost order or revocation",
                                error->message)};
   }
   update_progress();
-  announce_changes();
-}
-
-void DocumentReplicator::announce_changes() {
-  if (!peers_) return;
-  for (const std::string& peer : *peers_) compare_tables(peer, /*is_mutual=*/true);
+  for (const std::string& peer : roles_.peers) {
+    if (!is_current_ || is_voter(peer) || is_voter(server_name_)) {
+      compare_tables(peer, /*is_mutual=*/true);
+    }
+  }
 }
 
 void DocumentReplicator::write_documents(std::vector<Document> documents, ResultCallback callback) {
-  if (!peers_) {
+  if (!has_roles_) {
     return callback(make_error(ErrorCause::kUnavailable, "the cluster map is not known yet"));
   }
   std::size_t batch_size = 0;
@@ -114,26 +118,27 @@ void DocumentReplicator::write_documents(std::vector<Document> documents, Result
                                batch_size, kMaxDocumentBatchSize));
   }
   if (const Expected<> result = store_.merge_documents(documents); !result) return callback(result);
-  const auto progress = std::make_shared<Majority>(count_voters(*peers_), std::move(callback));
+  const auto progress = std::make_shared<Majority>(roles_.voters.size(), std::move(callback));
   if (is_voter(server_name_)) {
     store_.wait_until_saved(
         [progress](const Expected<>& result) { progress->record_answer(result.has_value()); });
   }
   const DocumentRequest request = StoreRequest{std::move(documents)};
-  for (const std::string& peer : *peers_) {
-    send_request_(
-        peer, request,
-        [progress, is_counted = is_voter(peer)](const std::optional<DocumentReply>& reply) {
-          if (is_counted) progress->record_answer(reply.has_value());
-        });
+  for (const std::string& peer : roles_.peers) {
+    send_request_(peer, request,
+                  [this, progress, is_counted = is_voter(peer),
+                   digest = voter_digest_](const std::optional<DocumentReply>& reply) {
+                    if (is_counted)
+                      progress->record_answer(shares_voters(reply) && digest == voter_digest_);
+                  });
   }
 }
 
 void DocumentReplicator::copy_to_next_peer(std::vector<Document> documents,
                                            ResultCallback callback) {
-  if (!peers_ || peers_->empty())
+  if (roles_.peers.empty())
     return callback(make_error(ErrorCause::kUnavailable, "no other server is known"));
-  const std::string& peer = (*peers_)[copy_count_++ % peers_->size()];
+  const std::string& peer = roles_.peers[copy_count_++ % roles_.peers.size()];
   const auto progress = std::make_shared<Majority>(1, std::move(callback));
   send_request_(peer, StoreRequest{std::move(documents)},
                 [progress](const std::optional<DocumentReply>& reply) {
@@ -142,12 +147,12 @@ void DocumentReplicator::copy_to_next_peer(std::vector<Document> documents,
 }
 
 void DocumentReplicator::read_documents(const std::string& key_prefix, ResultCallback callback) {
-  if (!peers_) {
+  if (!has_roles_) {
     return callback(make_error(ErrorCause::kUnavailable, "the cluster map is not known yet"));
   }
   if (loss_error_) return callback(make_unexpected(*loss_error_));
-  const auto progress = std::make_shared<Majority>(count_voters(*peers_), std::move(callback));
-  for (const std::string& peer : *peers_) {
+  const auto progress = std::make_shared<Majority>(roles_.voters.size(), std::move(callback));
+  for (const std::string& peer : roles_.peers) {
     if (!is_voter(peer)) continue;
     read_peer(peer, key_prefix,
               [progress](bool is_success) { progress->record_answer(is_success); });
@@ -160,7 +165,7 @@ void DocumentReplicator::read_peer(const std::string& server, const std::string&
                                    std::function<void(bool is_success)> callback) {
   send_request_(server, FetchRequest{.key_prefix = key_prefix},
                 [=, this, callback = std::move(callback)](std::optional<DocumentReply> reply) {
-                  if (!reply) return callback(false);
+                  if (!reply || !shares_voters(reply)) return callback(false);
                   Fetch fetch{server, key_prefix, list_differing_buckets(reply->bucket_digests)};
                   fetch.callback = [callback](const Fetch& result) {
                     callback(result.remaining_buckets.empty() && !result.lacks_document &&
@@ -171,20 +176,27 @@ void DocumentReplicator::read_peer(const std::string& server, const std::string&
 }
 
 std::uint64_t DocumentReplicator::select_unique_version(std::uint64_t min_version) const {
-  if (!peers_) return min_version;
-  const std::uint64_t server_count = 1 + peers_->size();
+  if (!has_roles_) return min_version;
+  const std::uint64_t server_count = 1 + roles_.peers.size();
   const std::uint64_t rank = std::ranges::count_if(
-      *peers_, [this](const std::string& peer) { return peer < server_name_; });
+      roles_.peers, [this](const std::string& peer) { return peer < server_name_; });
   return min_version + (rank + server_count - min_version % server_count) % server_count;
 }
 
 std::size_t DocumentReplicator::count_required_witnesses() const {
-  return peers_ ? (count_voters(*peers_) + 1) / 2 - (is_voter(server_name_) ? 1 : 0) : 0;
+  return (roles_.voters.size() + 1) / 2 - (is_voter(server_name_) ? 1 : 0);
 }
 
 void DocumentReplicator::handle_request(DocumentRequest request,
-                                        std::function<void(const DocumentReply&)> respond) {
-  if (const auto* comparison = std::get_if<CompareRequest>(&request)) {
+                                        std::function<void(const DocumentReply&)> send_reply) {
+  const auto* comparison = std::get_if<CompareRequest>(&request);
+  auto respond = [this, send_reply = std::move(send_reply),
+                  needs_digest = comparison == nullptr ||
+                                 comparison->needs_voter_digest](DocumentReply reply) {
+    if (needs_digest) reply.voter_digest = voter_digest_;
+    send_reply(reply);
+  };
+  if (comparison != nullptr) {
     if (comparison->table_digest == store_.get_table().compute_digest()) return respond({});
     if (is_fetching_) {  // Its table is changing, so the sender would list its documents in vain.
       if (!comparison->sender.empty()) deferred_servers_.insert(comparison->sender);
@@ -228,9 +240,10 @@ DocumentReply DocumentReplicator::select_missing_documents(const FetchRequest& r
 
 void DocumentReplicator::compare_tables(const std::string& server, bool is_mutual) {
   send_request_(server,
-                CompareRequest{store_.get_table().compute_digest(), is_mutual ? server_name_ : ""},
+                CompareRequest{store_.get_table().compute_digest(), is_mutual ? server_name_ : "",
+                               !is_current_},
                 [this, server](const std::optional<DocumentReply>& reply) {
-                  if (reply) handle_bucket_digests(server, reply->bucket_digests);
+                  if (reply) handle_bucket_digests(server, *reply);
                 });
 }
 
@@ -253,9 +266,10 @@ std::deque<BucketIndex> DocumentReplicator::list_differing_buckets(
 }
 
 void DocumentReplicator::handle_bucket_digests(const std::string& server,
-                                               const std::vector<std::uint64_t>& digests) {
+                                               const DocumentReply& reply) {
   Fetch fetch{.server = server,
-              .remaining_buckets = list_differing_buckets(digests),
+              .remaining_buckets = list_differing_buckets(reply.bucket_digests),
+              .shares_voters = reply.voter_digest == voter_digest_,
               .callback = std::bind_front(&DocumentReplicator::finish_fetch, this)};
   if (is_fetching_) {
     deferred_servers_.insert(server);
@@ -315,19 +329,24 @@ void DocumentReplicator::merge_fetched_documents(Fetch& fetch, std::vector<Docum
 }
 
 void DocumentReplicator::update_progress() {
-  const std::size_t voter_count = count_voters(*peers_);
-  const std::size_t own_count = is_voter(server_name_) ? 1 : 0;
-  is_caught_up_ |= count_voters(access_peers_) > voter_count / 2;
+  is_caught_up_ |= roles_.has_both_majorities([this](const std::string& server) {
+    return server == server_name_ || access_peers_.contains(server);
+  });
+  ServerRoles others = roles_;
+  others.voters.erase(server_name_);
+  others.members.erase(server_name_);
   is_current_ |=
-      peers_->empty() || count_voters(fetched_peers_) - own_count > (voter_count - own_count) / 2;
+      roles_.peers.empty() || others.has_both_majorities([this](const std::string& server) {
+        return fetched_peers_.contains(server);
+      });
 }
 
 void DocumentReplicator::finish_fetch(const Fetch& fetch) {
   is_fetching_ = false;
   if (fetch.remaining_buckets.empty()) {
     if (!fetch.lacks_access_document) access_peers_.insert(fetch.server);
-    if (!fetch.lacks_document) fetched_peers_.insert(fetch.server);
-    if (peers_) update_progress();
+    if (!fetch.lacks_document && fetch.shares_voters) fetched_peers_.insert(fetch.server);
+    if (has_roles_) update_progress();
   }
   // Two full tables would otherwise fetch from each other without a pause.
   if (fetch.lacks_document || fetch.has_excessive_version) deferred_servers_.clear();
@@ -339,15 +358,15 @@ void DocumentReplicator::finish_fetch(const Fetch& fetch) {
 void DocumentReplicator::process(TimePoint now) {
   if (now < get_next_deadline()) return;
   next_comparison_time_ = now + (is_current_ ? kComparisonInterval : kCatchUpInterval);
-  const std::size_t first_index = random_.draw_below(peers_->size());
-  const std::size_t peer_count = is_current_ ? 1 : std::min(kCatchUpPeerCount, peers_->size());
+  const std::size_t first_index = random_.draw_below(roles_.peers.size());
+  const std::size_t peer_count = is_current_ ? 1 : std::min(kCatchUpPeerCount, roles_.peers.size());
   for (std::size_t index = first_index; index < first_index + peer_count; ++index) {
-    compare_tables((*peers_)[index % peers_->size()], /*is_mutual=*/true);
+    compare_tables(roles_.peers[index % roles_.peers.size()], /*is_mutual=*/true);
   }
 }
 
 TimePoint DocumentReplicator::get_next_deadline() const {
-  return peers_ && !peers_->empty() ? next_comparison_time_ : kNever;
+  return !roles_.peers.empty() ? next_comparison_time_ : kNever;
 }
 
 }  // namespace haul::fleet

@@ -7,6 +7,7 @@
 #include "base/random.h"
 #include "server/fleet/document_messages.h"
 #include "server/fleet/document_store.h"
+#include "server/fleet/server_roles.h"
 
 namespace haul::fleet {
 
@@ -28,19 +29,20 @@ class DocumentReplicator final : public Task {
   DocumentReplicator(std::string server_name, DocumentStore& store, RandomSource& random,
                      RequestSender send_request, std::function<std::int64_t()> read_unix_seconds);
 
-  // The other servers of the map; empty on a single server. Until the first call, writes fail.
-  // `drained_servers`, which may include this one, receive documents but count for no majority.
-  void set_peers(std::vector<std::string> peers, std::set<std::string> drained_servers = {});
-  // Call it before set_peers() if the store may lack documents that this server had saved.
+  // Until the first call, writes fail.
+  void set_roles(ServerRoles roles);
+  [[nodiscard]] const ServerRoles& get_roles() const { return roles_; }
+  // Call it before set_roles() if the store may lack documents that this server had saved.
   void set_load_error(Error error) { load_error_ = std::move(error); }
   // Set if no peer can supply those documents. Every read then fails with it.
   [[nodiscard]] const std::optional<Error>& get_loss_error() const { return loss_error_; }
-  // `respond` may be dropped, or called later.
-  void handle_request(DocumentRequest request, std::function<void(const DocumentReply&)> respond);
+  // `send_reply` may be dropped, or called later.
+  void handle_request(DocumentRequest request,
+                      std::function<void(const DocumentReply&)> send_reply);
 
   // Raises each version above the one that this server knows. Pass the wall clock in milliseconds
   // as the version, which orders writes at servers that have not heard of each other's. Succeeds
-  // once a majority of the servers has synced the documents. A write that failed may still
+  // once a majority of the voters has synced the documents. A write that failed may still
   // take effect. `callback` may run inside this call.
   void write_documents(std::vector<Document> documents, ResultCallback callback);
   // Fetches the documents with `key_prefix` from a majority, so that the table then has every write
@@ -49,8 +51,6 @@ class DocumentReplicator final : public Task {
   // Succeeds once one peer has synced `documents`, or later versions. The peers take turns.
   // `callback` may run inside this call.
   void copy_to_next_peer(std::vector<Document> documents, ResultCallback callback);
-  // Makes every peer fetch the documents that were merged directly into the store.
-  void announce_changes();
 
   // Fetches what `server` has. With `is_mutual`, that server fetches too.
   void compare_tables(const std::string& server, bool is_mutual);
@@ -62,7 +62,7 @@ class DocumentReplicator final : public Task {
   [[nodiscard]] std::uint64_t select_unique_version(std::uint64_t min_version) const;
 
   [[nodiscard]] bool is_voter(const std::string& server) const {
-    return !drained_servers_.contains(server);
+    return roles_.voters.contains(server);
   }
   // How many voting peers, together with this server, include a member of every majority.
   [[nodiscard]] std::size_t count_required_witnesses() const;
@@ -70,7 +70,8 @@ class DocumentReplicator final : public Task {
   // True once this server has the suspensions of a majority, of which it may be a part.
   [[nodiscard]] bool is_caught_up() const { return is_caught_up_; }
   // True once it has fetched from a member of every majority, so that it has each write that it
-  // confirmed before, even if its disk is old or empty. Only then does it count for a read.
+  // confirmed before, even if its disk is old or empty or it has become a voter. Only then does it
+  // count for a read.
   [[nodiscard]] bool is_current() const { return is_current_; }
 
   void process(TimePoint now) override;
@@ -83,6 +84,7 @@ class DocumentReplicator final : public Task {
     std::deque<BucketIndex> remaining_buckets;
     // Those that a full table has refused, so that the next reply continues after them.
     std::vector<FetchRequest::KnownDocument> refused_documents;
+    bool shares_voters = false;
     bool has_excessive_version = false;
     bool lacks_document = false;
     bool lacks_access_document = false;
@@ -90,17 +92,15 @@ class DocumentReplicator final : public Task {
   };
   using FetchPtr = std::shared_ptr<Fetch>;
 
-  // Includes this server, unless it is drained.
-  [[nodiscard]] std::size_t count_voters(const auto& peers) const {
-    const auto is_counted = [this](const std::string& peer) { return is_voter(peer); };
-    return (is_voter(server_name_) ? 1 : 0) + std::ranges::count_if(peers, is_counted);
+  [[nodiscard]] bool shares_voters(const std::optional<DocumentReply>& reply) const {
+    return reply && reply->voter_digest == voter_digest_;
   }
   [[nodiscard]] std::deque<BucketIndex> list_differing_buckets(
       const std::vector<std::uint64_t>& digests) const;
   [[nodiscard]] std::vector<std::uint64_t> list_bucket_digests() const;
   void read_peer(const std::string& server, const std::string& key_prefix,
                  std::function<void(bool is_success)> callback);
-  void handle_bucket_digests(const std::string& server, const std::vector<std::uint64_t>& digests);
+  void handle_bucket_digests(const std::string& server, const DocumentReply& reply);
   [[nodiscard]] bool is_version_excessive(const Document& document) const;
   void continue_fetch(const FetchPtr& fetch);
   void merge_fetched_documents(Fetch& fetch, std::vector<Document> documents);
@@ -113,14 +113,15 @@ class DocumentReplicator final : public Task {
   RandomSource& random_;
   RequestSender send_request_;
   std::function<std::int64_t()> read_unix_seconds_;
-  std::optional<std::vector<std::string>> peers_;
-  std::set<std::string> drained_servers_;
+  bool has_roles_ = false;
+  ServerRoles roles_;
+  std::uint64_t voter_digest_ = 0;
   // One at a time, so that a new server does not receive each document from every peer.
   bool is_fetching_ = false;
   std::set<std::string> deferred_servers_;  // Their tables differed during that fetch.
   std::set<std::string> fetched_peers_;
   std::set<std::string> access_peers_;  // Also those of which only other documents did not fit.
-  std::optional<Error> load_error_;     // Until the first set_peers().
+  std::optional<Error> load_error_;     // Until the first set_roles().
   std::optional<Error> loss_error_;
   bool is_caught_up_ = false;
   bool is_current_ = false;

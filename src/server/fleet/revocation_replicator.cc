@@ -57,7 +57,7 @@ void RevocationReplicator::set_local_lists(ListParser parse_lists, const std::st
     // A new authority may have signed their lists.
     for (auto& [name, peer] : *peers_) peer.merged_digest.reset();
   }
-  publish_offer();
+  publish_offer(/*is_local_change=*/true);
 }
 
 void RevocationReplicator::set_peers(std::vector<std::string> peers) {
@@ -169,7 +169,7 @@ void RevocationReplicator::merge_offer(const std::string& server, std::uint64_t 
   Peer& peer = peers_->at(server);
   peer = {.has_answered = true, .merged_digest = digest, .claimed_serials = std::move(claims)};
   revoke_serials(confirmed_serials);
-  publish_offer();
+  publish_offer(/*is_local_change=*/false);
   if (peer.claimed_serials.empty()) return;
   spdlog::warn(
       "server {} offers {} revocations, such as serial={:?}, that no authority in ca.pem has "
@@ -196,7 +196,7 @@ void RevocationReplicator::revoke_serials(const std::set<std::string>& serials) 
   }
 }
 
-void RevocationReplicator::publish_offer() {
+void RevocationReplicator::publish_offer(bool is_local_change) {
   RevocationOffer offer;
   for (const tls::RevocationList& list : lists_) offer.lists += list.pem;
   std::ranges::copy_if(
@@ -214,31 +214,25 @@ void RevocationReplicator::publish_offer() {
   for (auto& [name, peer] : *peers_) {
     std::erase_if(peer.claimed_serials,
                   [&](const std::string& serial) { return serials_.contains(serial); });
-    if (digest_ != previous_digest) request_digest(name, /*is_announcement=*/true, {});
+    if (digest_ != previous_digest &&
+        (is_local_change || documents_.is_voter(name) || documents_.is_voter(server_name_))) {
+      request_digest(name, /*is_announcement=*/true, {});
+    }
   }
   update_progress();
-}
-
-bool RevocationReplicator::has_majority(
-    const std::function<bool(const std::string& server, const Peer&)>& is_counted) const {
-  std::size_t voter_count = documents_.is_voter(server_name_) ? 1 : 0;
-  std::size_t counted_count = voter_count;
-  for (const auto& [name, peer] : *peers_) {
-    if (!documents_.is_voter(name)) continue;
-    ++voter_count;
-    counted_count += is_counted(name, peer) ? 1 : 0;
-  }
-  return counted_count > voter_count / 2;
 }
 
 // A claim of one peer may be forged, or have its second witness on a server that is down. It is
 // dismissed once a majority is known to lack it.
 bool RevocationReplicator::is_decided(const std::string& server) const {
   const Peer& claimant = peers_->at(server);
-  return claimant.has_answered && (claimant.claimed_serials.empty() ||
-                                   has_majority([&](const std::string& name, const Peer& peer) {
-                                     return name != server && peer.has_answered;
-                                   }));
+  return claimant.has_answered &&
+         (claimant.claimed_serials.empty() ||
+          documents_.get_roles().has_voter_majority([&](const std::string& name) {
+            const auto peer = peers_->find(name);
+            return name == server_name_ ||
+                   (name != server && peer != peers_->end() && peer->second.has_answered);
+          }));
 }
 
 // The marker must not reach the disk before the serial numbers. After a failed save, the next start
@@ -254,8 +248,9 @@ void RevocationReplicator::update_progress() {
   const auto has_answered = [](const auto& entry) { return entry.second.has_answered; };
   if (is_upgrading_ && std::ranges::all_of(*peers_, has_answered)) finish_upgrade();
   if (is_caught_up_) return;
-  is_caught_up_ =
-      has_majority([this](const std::string& name, const Peer&) { return is_decided(name); });
+  is_caught_up_ = documents_.get_roles().has_both_majorities([this](const std::string& name) {
+    return name == server_name_ || (peers_->contains(name) && is_decided(name));
+  });
 }
 
 void RevocationReplicator::process(TimePoint now) {

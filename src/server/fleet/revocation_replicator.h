@@ -43,6 +43,11 @@ class RevocationReplicator final : public Task {
   // that this server must still fetch or decide.
   void compare_access(const std::string& server, std::function<void(bool is_confirmed)> callback);
 
+  // Equal on two servers if they have the same suspensions and revocations.
+  [[nodiscard]] std::uint64_t get_access_digest() const {
+    return store_.get_table().get_access_digest() ^ digest_;
+  }
+
   [[nodiscard]] const std::set<std::string>& get_serials() const { return serials_; }
   // Those that no list of a trusted authority covers.
   [[nodiscard]] const std::vector<std::string>& get_unsigned_serials() const {
@@ -71,13 +76,11 @@ class RevocationReplicator final : public Task {
   void merge_offer(const std::string& server, std::uint64_t digest, Bytes encoded);
   void merge_list(tls::RevocationList list);
   void revoke_serials(const std::set<std::string>& serials);
-  void publish_offer();
+  // Every peer learns of a local change, and of one on a voter.
+  void publish_offer(bool is_local_change);
   void update_progress();
   void finish_upgrade();
   [[nodiscard]] bool is_decided(const std::string& server) const;
-  // Includes this server.
-  [[nodiscard]] bool has_majority(
-      const std::function<bool(const std::string& server, const Peer&)>& is_counted) const;
 
   std::string server_name_;
   DocumentStore& store_;

@@ -92,13 +92,15 @@ std::optional<std::vector<std::string>> FleetService::list_peers() const {
   return names;
 }
 
-std::set<std::string> FleetService::list_drained_servers() const {
-  std::set<std::string> names;
-  if (!placement_) return names;
+fleet::ServerRoles FleetService::list_roles(std::vector<std::string> peers) const {
+  if (!placement_) return {{}, {server_name_}, {server_name_}};
+  fleet::ServerRoles roles{std::move(peers)};
   for (const cluster::ServerEntry& server : placement_->get_map().servers) {
-    if (!server.is_in_service()) names.insert(server.name);
+    if (placement_->is_voter(cluster::compute_server_id(server.name)))
+      roles.voters.insert(server.name);
+    if (server.is_in_service()) roles.members.insert(server.name);
   }
-  return names;
+  return roles;
 }
 
 std::vector<std::string> FleetService::list_replicas(const std::string& truck) const {
@@ -124,7 +126,7 @@ bool FleetService::has_replica_majority(const std::set<std::string>& servers) co
 void FleetService::update_peers() {
   placement_ = backend_.get_placement();
   if (const auto names = list_peers()) {
-    documents_.get_replicator().set_peers(*names, list_drained_servers());
+    documents_.get_replicator().set_roles(list_roles(*names));
     access_.set_peers(*names);
     refill_.start_passes();
   }

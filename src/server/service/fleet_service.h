@@ -50,8 +50,7 @@ class FleetService final : private Task {
   void process(TimePoint now) override;
   [[nodiscard]] TimePoint get_next_deadline() const override { return kNever; }
   [[nodiscard]] std::optional<std::vector<std::string>> list_peers() const;
-  // Also those that an operator has declared lost.
-  [[nodiscard]] std::set<std::string> list_drained_servers() const;
+  [[nodiscard]] fleet::ServerRoles list_roles(std::vector<std::string> peers) const;
   [[nodiscard]] bool has_replica_majority(const std::set<std::string>& servers) const;
   void update_clock();
   void update_peers();

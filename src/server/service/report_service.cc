@@ -6,6 +6,9 @@ namespace haul::server {
 namespace {
 
 constexpr Duration kChangeInterval = 200ms;
+// Per kChangeInterval. The servers take turns, so the message rate is the same in any cluster.
+constexpr std::size_t kMaxUpdateCount = 2;
+constexpr std::size_t kMaxUpdateTruckCount = 4096;
 // Unchanged trucks are sent in turn, for a replica that has missed an update.
 constexpr Duration kPageInterval = 2s;
 constexpr std::size_t kRepeatedTruckCount = 64;
@@ -37,23 +40,35 @@ void ReportService::save_snapshot() {
 void ReportService::forward_changes() {
   const std::vector<admin::TruckStatus> trucks = trucks_.take_changed_trucks();
   handle_changes_(trucks);
-  forward_trucks(trucks);
+  queue_trucks(trucks);
+  send_next_updates();
 }
 
 void ReportService::forward_next_page() {
   const admin::TruckPage page = trucks_.list_trucks(page_cursor_, kRepeatedTruckCount);
   page_cursor_ = page.next.value_or("");
-  forward_trucks(page.trucks);
+  queue_trucks(page.trucks);
 }
 
-void ReportService::forward_trucks(const std::vector<admin::TruckStatus>& trucks) const {
-  std::map<std::string, TruckUpdate> updates;
+void ReportService::queue_trucks(const std::vector<admin::TruckStatus>& trucks) {
   for (const admin::TruckStatus& truck : trucks) {
     for (const std::string& server : peers_.list_replicas(truck.name))
-      updates[server].trucks.push_back(truck);
+      unsent_trucks_[server][truck.name] = truck;
   }
-  for (auto& [server, update] : updates) {
-    peers_.send_query({server}, encode_tagged(PeerQuery(std::move(update))),
+}
+
+void ReportService::send_next_updates() {
+  for (std::size_t count = 0; count < kMaxUpdateCount && !unsent_trucks_.empty(); ++count) {
+    auto entry = unsent_trucks_.upper_bound(last_server_);
+    if (entry == unsent_trucks_.end()) entry = unsent_trucks_.begin();
+    last_server_ = entry->first;
+    TruckUpdate update;
+    for (auto& trucks = entry->second;
+         !trucks.empty() && update.trucks.size() < kMaxUpdateTruckCount;) {
+      update.trucks.push_back(std::move(trucks.extract(trucks.begin()).mapped()));
+    }
+    if (entry->second.empty()) unsent_trucks_.erase(entry);
+    peers_.send_query({last_server_}, encode_tagged(PeerQuery(std::move(update))),
                       [](const cluster::QueryAnswers&) {});
   }
 }

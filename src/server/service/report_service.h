@@ -26,13 +26,17 @@ class ReportService {
  private:
   void forward_changes();
   void forward_next_page();
-  void forward_trucks(const std::vector<admin::TruckStatus>& trucks) const;
+  void queue_trucks(const std::vector<admin::TruckStatus>& trucks);
+  void send_next_updates();
 
   std::filesystem::path snapshot_path_;
   Peers peers_;
   TruckRegistry& trucks_;
   ChangeHandler handle_changes_;
   std::string page_cursor_;
+  // By server, then by truck.
+  std::map<std::string, std::map<std::string, admin::TruckStatus>> unsent_trucks_;
+  std::string last_server_;
   runtime::EventLoop::Registration change_timer_;
   runtime::EventLoop::Registration page_timer_;
   runtime::EventLoop::Registration snapshot_timer_;

@@ -187,5 +187,28 @@ TEST_F(SlowArchiveTest, RestartOfOneServerPerZoneNeedsNoArchive) {
   cluster_.get_archive().get_conditions() = {};
 }
 
+TEST_F(SlowArchiveTest, BackupsOfThreeReplicasStopNoAgentAndDenyNoFile) {
+  spool_files("before");
+  ASSERT_TRUE(wait_for_uploads());
+  const SimulatedCluster::Backup backup = cluster_.back_up_all_disks();
+  ASSERT_TRUE(upload_file(file_x_));
+  ASSERT_TRUE(cluster_.run_for(10s));
+  ASSERT_FALSE(cluster_.get_archive().find_objects(file_x_.get_key(), 1).empty());
+  cluster_.get_archive().get_conditions().refusal_probability = 1;
+  for (const std::size_t index : {first_, second_, third_}) {
+    cluster_.crash_server(index, CrashKind::kPowerLoss);
+    cluster_.get_server(index).get_disk().restore_snapshot(*backup[index]);
+  }
+  for (const std::size_t index : {first_, second_, third_})
+    ASSERT_TRUE(cluster_.start_server(index));
+  restart_agents();
+  spool_files("during");
+  EXPECT_TRUE(wait_for_uploads(5s)) << cluster_.describe_state();
+  EXPECT_EQ(get_latest(first_), Outcome::kUnknown);
+  cluster_.get_archive().get_conditions() = {};
+  ASSERT_TRUE(cluster_.run_for(60s));
+  expect_latest(first_, file_x_);
+}
+
 }  // namespace
 }  // namespace haul::simulation

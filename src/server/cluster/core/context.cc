@@ -195,7 +195,9 @@ std::optional<Error> Context::find_data_loss(const std::optional<std::string>& t
 }
 
 std::optional<Error> Context::find_suspension() const {
-  if (cluster_mismatch) return Error{ErrorCause::kUnavailable, cluster_mismatch->message};
+  if (const std::optional<Error>& mismatch = recovery.get_cluster_mismatch()) {
+    return Error{ErrorCause::kUnavailable, mismatch->message};
+  }
   const auto describe_rebuild = [](const std::string& name) {
     return Error{ErrorCause::kUnavailable,
                  fmt::format("server {} is rebuilding the index from the export target", name)};

@@ -139,7 +139,6 @@ class Context {
   std::vector<PeerMessage> local_messages;  // From this server to itself.
   // Former replicas that have offered the only copy of some version. Reads ask them last.
   std::map<PartitionIndex, std::set<ServerId>> offering_servers;
-  std::optional<Error> cluster_mismatch;  // The source of maps names another cluster.
   RecoveryState recovery{config.may_be_restored};
   std::set<std::uint64_t> running_ballots;  // Of the deletions that this process drives.
   OperationId map_confirmation_id = 0;      // See confirm_map().

@@ -229,7 +229,7 @@ std::set<ServerId> list_down_servers(const ClusterMap& map, const ServerReports&
   std::map<ServerId, std::size_t> report_counts;
   std::size_t server_count = 0;
   for (const ServerEntry& server : map.servers) {
-    if (!server.is_in_service() || server.state == ServerState::kLost) continue;
+    if (!server.is_in_service()) continue;
     ++server_count;
     if (!is_alive(reports, server.name)) continue;
     const ServerReport& report = reports.at(server.name);

@@ -140,6 +140,16 @@ std::optional<catalog::RestoreScope> IndexRestoration::find_scope() const {
   return std::nullopt;
 }
 
+// Voters that have kept running know the epochs that backups lack, and all else that needs history
+// waits for the archive check.
+bool IndexRestoration::is_needed() const {
+  const std::optional<catalog::RestoreScope> scope = find_scope();
+  if (scope != catalog::RestoreScope::kRecent) return scope.has_value();
+  const std::vector<ServerId>& voters = context_.placement->get_voters();
+  return count_common_servers(voters, context_.recovery.get_running_voters()) <
+         get_witness_count(voters.size());
+}
+
 // An equal id proves no refill: the map, or a peer that has lost its disk too, may have supplied
 // it.
 bool IndexRestoration::has_lost_data() const {

@@ -18,7 +18,7 @@ class IndexRestoration {
   void restore_version(const catalog::Version& version,
                        const Callback<catalog::RestoreOutcome>& callback);
   // While true, no server answers: even an agent's epoch could be issued again.
-  [[nodiscard]] bool is_needed() const { return find_scope().has_value(); }
+  [[nodiscard]] bool is_needed() const;
   void update_pending_check();
   // The directory held data before, and neither replicas nor an archive can refill it.
   [[nodiscard]] bool has_lost_data() const;

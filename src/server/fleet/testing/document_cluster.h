@@ -20,6 +20,7 @@ class DocumentCluster : public testing::Test {
     DocumentTable disk;
     bool is_disk_failing = false;
     bool is_isolated = false;
+    std::size_t request_count = 0;  // Sent and received.
     std::int64_t unix_seconds = 1'800'000'000;
     std::shared_ptr<Process> process;
     std::vector<std::string> authorities{"ca"};
@@ -49,7 +50,9 @@ class DocumentCluster : public testing::Test {
         };
     schedule_action(2s, sender.process, [finish] { finish(std::nullopt); });
     Host& recipient = hosts_.at(server);
+    ++sender.request_count;
     if (!is_delivered(sender, recipient)) return;
+    ++recipient.request_count;
     const auto respond = [this, &sender, &recipient, finish](const DocumentReply& reply) {
       if (!is_delivered(recipient, sender)) return;
       schedule_action(draw_delay(), sender.process,
@@ -130,12 +133,14 @@ class DocumentCluster : public testing::Test {
   void distribute_map() {
     for (const auto& [name, host] : hosts_) {
       if (!host.process) continue;
-      std::vector<std::string> peers;
+      ServerRoles roles;
       for (const auto& [peer, peer_host] : hosts_) {
-        if (peer != name) peers.push_back(peer);
+        if (peer != name) roles.peers.push_back(peer);
+        if (!drained_servers_.contains(peer)) roles.members.insert(peer);
       }
-      host.process->replicator->set_peers(peers, drained_servers_);
-      host.process->access->set_peers(peers);
+      roles.voters = voters_.value_or(roles.members);
+      host.process->replicator->set_roles(roles);
+      host.process->access->set_peers(roles.peers);
     }
   }
 
@@ -182,6 +187,7 @@ class DocumentCluster : public testing::Test {
   std::multimap<TimePoint, std::function<void()>> events_;
   std::map<std::string, Host> hosts_;
   std::set<std::string> drained_servers_;
+  std::optional<std::set<std::string>> voters_;  // By default, every member.
   double loss_probability_ = 0;
   std::size_t sent_byte_count_ = 0;
 };
