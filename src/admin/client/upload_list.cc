@@ -2,6 +2,8 @@
 #include <rapidjson/document.h>
 #include <rapidjson/writer.h>
 
+#include <fmt/format.h>
+
 #include <absl/strings/escaping.h>
 
 #include <algorithm>
