@@ -46,6 +46,8 @@ struct CaptureHeader {
   bool follows_overwrite = false;
   // It is no log, but has the first content of the log named `path`, which was updated in place.
   bool has_overwritten_bytes = false;
+  // Its source is a copy outside the spool, so other content of that file starts no generation.
+  bool has_outside_copy = false;
 
   // The name that selects its rule.
   [[nodiscard]] const std::string& get_log_name() const {
@@ -56,7 +58,7 @@ struct CaptureHeader {
               first_modification_time_ns, start_offset, prefix_state, captured_size,
               uncaptured_state, written_back_size, is_updated, is_source_short, is_complete,
               has_ended, gap_cause, is_gap_saved, has_unknown_order, lost_size, follows_overwrite,
-              has_overwritten_bytes)
+              has_overwritten_bytes, has_outside_copy)
   bool operator==(const CaptureHeader&) const = default;
 };
 

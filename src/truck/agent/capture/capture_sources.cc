@@ -99,6 +99,8 @@ void CaptureTable::release_source(Generation& generation, bool is_superseded) {
   next_match_time_ = {};
   if (state.is_in_spool && (header.path != header.name || !has_room())) {
     observer_->request_observation(header.path);
+  } else if (header.has_outside_copy) {
+    return;
   } else if (header.source_stat) {
     candidates_.push_back(std::move(candidate));
   } else if (has_room()) {
@@ -183,7 +185,7 @@ void CaptureTable::handle_match(const SourceMatch& match,
     candidate.start_time_ns = header.stat.modification_time_ns;
     candidate.creation_time_ns = candidate.stat.modification_time_ns;
     candidate.log_name = header.name;
-    candidate.may_start_generation = true;
+    candidate.may_start_generation = !header.has_outside_copy;
   }
   if (!candidate.log_name.empty() && candidate.may_start_generation && has_room())
     return start_generation(candidate, match.start_offset);

@@ -446,8 +446,9 @@ void LogReader::attach_outside_copy() {
     if (file->read_stat().value_or(FileStat{}).size <= header_.start_offset + header_.captured_size)
       return false;
     const Expected<Comparison> comparison = compare_file(settings_, file);
-    return comparison && comparison->kind == Comparison::Kind::kExtension &&
-           attach_source(*comparison, header_.path, /*is_original=*/false);
+    if (!comparison || comparison->kind != Comparison::Kind::kExtension) return false;
+    header_.has_outside_copy = true;
+    return attach_source(*comparison, header_.path, /*is_original=*/false).has_value();
   });
 }
 

@@ -40,6 +40,18 @@ TEST_F(OutsideCopyTest, CopyNearTheSpoolContinuesTheLog) {
   expect_version("sent unsent");
 }
 
+TEST_F(OutsideCopyTest, CopyThatTheNextRotationReplacesStartsNoVersion) {
+  near_.write_file("old/engine.log.1", "sent unsent");
+  remove(path_);
+  start_agent();
+  agent_->set_paused(true);
+  run_agent(10s);
+  near_.write_file("old/engine.log.1", "a later generation");
+  run_agent(10s);
+  agent_->set_paused(false);
+  expect_versions({"sent unsent"});
+}
+
 TEST_F(OutsideCopyTest, OtherFilesAreNotUploaded) {
   near_.write_file("old/engine.log.1", "other bytes");
   near_.write_file("old/engine-2.log.1", "sent by another log");
