@@ -2,6 +2,7 @@
 #include <spdlog/spdlog.h>
 
 #include <algorithm>
+#include <ranges>
 
 #include "truck/agent/capture/capture_table.h"
 #include "truck/agent/core/spool_path.h"
@@ -12,9 +13,11 @@ namespace {
 
 // Each sync of appends writes one block, and delays their upload; see journal/flash-wear.md.
 constexpr Duration kSyncInterval = 900ms;
+// Such a sync costs several blocks, and no upload waits for it.
+constexpr Duration kUpdatedLogSyncInterval = 2s;
 constexpr Duration kCleanupRetryInterval = 10s;
 
-// Whether `header` differs from `old_header` only by further bytes.
+// Whether `header` differs from `old_header` only by further bytes, or further updates.
 bool is_append(const CaptureHeader& old_header, CaptureHeader header) {
   if (header.captured_size < old_header.captured_size) return false;
   header.stat.size = old_header.stat.size;
@@ -22,6 +25,7 @@ bool is_append(const CaptureHeader& old_header, CaptureHeader header) {
   header.captured_size = old_header.captured_size;
   header.uncaptured_state = old_header.uncaptured_state;
   header.written_back_size = old_header.written_back_size;
+  header.patch_count = old_header.patch_count;
   return header == old_header;
 }
 
@@ -30,7 +34,8 @@ bool needs_sync(const Generation& generation) {
   const CaptureHeader& header = generation.get_header();
   return !generation.is_opening && !generation.is_removed &&
          (!published || published->stat != header.stat || !is_append(*published, header) ||
-          published->captured_size != header.captured_size);
+          published->captured_size != header.captured_size ||
+          published->patch_count != header.patch_count);
 }
 
 // A complete backup of a deleted log continues its record as an ordinary file.
@@ -160,18 +165,24 @@ void CaptureTable::sync_captures() {
             !is_append(*generation.published_header, generation.get_header()));
   };
   if (generations_.empty()) return remove_directory();
-  if (std::ranges::none_of(generations_, needs_sync)) return;
-  const bool is_due = context_.now >= next_sync_time_;
-  if (!is_due && std::ranges::none_of(generations_, is_urgent))
-    return schedule_update(next_sync_time_);
+  const auto get_sync_time = [&, append_time = next_sync_time_](const Generation& generation) {
+    if (!needs_sync(generation)) return kNever;
+    if (is_urgent(generation)) return TimePoint{};
+    return generation.get_header().is_updated ? generation.sync_time + kUpdatedLogSyncInterval
+                                              : append_time;
+  };
+  const TimePoint time = std::ranges::min(generations_ | std::views::transform(get_sync_time));
+  if (context_.now < time) return schedule_update(time);
   std::vector<CaptureSync> syncs;
   std::vector<std::pair<Generation*, GenerationState>> snapshots;
   for (Generation& generation : generations_) {
-    if (!(is_due ? needs_sync(generation) : is_urgent(generation))) continue;
+    if (context_.now < get_sync_time(generation)) continue;
+    generation.sync_time = context_.now;
     const CaptureHeader& header = generation.get_header();
     const bool is_appended = generation.published_header && generation.is_durable &&
                              is_append(*generation.published_header, header);
-    if (!is_urgent(generation)) next_sync_time_ = context_.now + kSyncInterval;
+    if (!is_urgent(generation) && !header.is_updated)
+      next_sync_time_ = context_.now + kSyncInterval;
     snapshots.emplace_back(&generation, GenerationState{header, generation.state.capture});
     // The upload makes uncaptured bytes durable.
     if (!generation.state.capture ||

@@ -110,6 +110,7 @@ Expected<> LogReader::patch_bytes(std::uint64_t offset, Bytes bytes) {
   if (!state_.is_overwritten && !preserve_bytes(overwritten_end)) state_.is_overwritten = may_end;
   if (state_.is_overwritten) return make_truncation_error();
   begin_update();
+  ++header_.patch_count;
   return state_.capture->write_bytes(offset + first_index,
                                      bytes.subspan(first_index, end_index - first_index));
 }

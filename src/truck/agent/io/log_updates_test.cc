@@ -48,6 +48,18 @@ TEST_P(MiddleUpdateTest, UpdateAndReplacedBytesSurviveATruncation) {
 
 INSTANTIATE_TEST_SUITE_P(All, MiddleUpdateTest, testing::Bool());
 
+TEST_F(LogUpdateTest, UpdateThatLeavesTheModificationTimeSurvivesATruncation) {
+  start_agent();
+  append_line(content_);
+  const auto time = last_write_time(path_);
+  write_at(50'000, "update");
+  last_write_time(path_, time);
+  run_agent(250ms);
+  resize_file(path_, 0);
+  run_until_empty();
+  EXPECT_EQ(list_complete_versions("engine.log").at(0).substr(50'000, 6), "update");
+}
+
 TEST_F(LogUpdateTest, ShreddingOfARotatedLogKeepsItsCapture) {
   start_agent();
   append_line(content_);
