@@ -63,6 +63,25 @@ pace it, each with a burst of 32 s:
 The share matters for a log that is not in the page cache, where the rate alone would take most of an SD card's bandwidth. An updated log is also compared
 at each poll for a minute after its last modification, since a mapping moves the modification time only with the first write to a clean page.
 
+A notification starts a pass even if the stat is unchanged, and so does each poll within a coarse timestamp. At first only a new stat did, and 1 of 1,000 seeds
+lost an update on FAT.
+
+## Measurements
+
+With `-O1` on a loaded machine; one log of 50 MB a day on ext4 for 150 s, as in [flash wear](flash-wear.md).
+
+| Log | MB a day | Share of a core |
+|---|---|---|
+| Appends | 780, 789 | 0.6 to 0.7% |
+| Appends to 100 MiB, so the scan never rests | 777, 777 | 0.7 to 0.8% |
+| A header update with each append, synced every 900 ms | 3,149 | 0.9% |
+| The same, every 2 s, since no upload waits for it | 1,592 | 0.7% |
+
+The last stays above 1 GB because a patch needs a sync of the capture itself. The journal would have to replay patches in order; that is not built.
+
+With an append every 20 ms for 40 s, which empties the bucket, the first update of a log of 1, 8 and 32 MiB reached the capture after 0.05, 0.59 and 2.6 s.
+The next four took at most 0.11 s each. Without the copy into `NAME.overwritten`, 33 of 200 agent seeds fail.
+
 ## Without a token
 
 A changed end counted as a truncation, and each transaction changes the end of a database. So each would upload it again.
@@ -75,4 +94,5 @@ content in `NAME.overwritten`, by the invariant. A smaller database still gets a
 - A spool that expendable files kept at `min_free_space` never had room for a capture. Their size now counts as free. Raising the reclaimer's target
   instead would delete 1 GiB of recordings for a log of any size. Until the first scan has listed them, they do not count.
 - The search for the end of a preallocated log stopped after 4 MiB of written zeros. It now also reads the last block, and each poll reads 4 MiB further.
+- A backup in `state_dir` waited for the next start if the spool had no space, as when the capture of the same log filled it. It is now retried every 5 s.
 - The gap record of an uncaptured generation had size 0. The header now keeps the lost size.

@@ -429,6 +429,23 @@ def test_open_deleted_log_survives_a_clean_stop_without_space_for_a_copy(testbed
     assert not list(agent.state_directory.rglob("*.deleted"))
 
 
+@pytest.mark.privileged
+def test_backup_in_the_state_directory_is_saved_once_the_spool_has_space(testbed):
+    agent = Agent(open_route(testbed))
+    mount_ext4(testbed, agent.spool)
+    filler = agent.spool / "filler.tmp"
+    filler.write_bytes(bytes(20_000_000))
+    content = os.urandom(10_000_000)
+    (agent.state_directory / "deleted_logs").mkdir(parents=True)
+    (agent.state_directory / "deleted_logs/.haul-removing-engine.log.0-12-0.deleted").write_bytes(
+        content)
+    agent.start()
+    agent.wait_for_log("stays in state_dir")
+    filler.unlink()
+    wait_until(lambda: agent.list_complete_hashes() == [hashlib.sha256(content).hexdigest()],
+               "the saved backup")
+
+
 def test_deleted_log_that_is_closed_while_the_agent_is_stopped_has_a_gap_record(testbed):
     agent = Agent(open_route(testbed), 'rule = [{pattern = "*.log", follow = true}]\n')
     agent.start()

@@ -43,7 +43,8 @@ def test_log_that_regrows_unseen_is_a_new_version(agent, size):
     agent.wait_for_log("reports no truncations")
     path.rename(agent.spool / "engine.log.1")
     wait_for_versions(agent, contents)
-    assert agent.list_gap_records("engine.log") == [
+    # Generations that end at once save their gap records in any order.
+    assert sorted(agent.list_gap_records("engine.log"), key=lambda record: record["size"]) == [
         {"size": len(content), "cause": "truncation"} for content in contents[:2]]
 
 

@@ -111,7 +111,8 @@ void remove_backups(const fs::path& root, const OpenLog& log) {
 }
 
 // Returns the number of those that stay.
-std::size_t restore_backups(const fs::path& directory, const fs::path& spool_directory) {
+std::size_t restore_backups(const fs::path& directory, const fs::path& spool_directory,
+                            spdlog::level::level_enum level) {
   const auto backups = make_unwatched_spool(directory);
   std::size_t waiting_count = 0;
   for (const std::string& path : list_paths<fs::recursive_directory_iterator>(directory)) {
@@ -122,7 +123,7 @@ std::size_t restore_backups(const fs::path& directory, const fs::path& spool_dir
       continue;
     ++waiting_count;
     if (!result)
-      spdlog::error("the backup {:?} stays in state_dir: {}", path, result.error().message);
+      spdlog::log(level, "the backup {:?} stays in state_dir: {}", path, result.error().message);
   }
   return waiting_count;
 }
@@ -178,9 +179,14 @@ std::vector<OpenLog> LogRecovery::recover_logs(std::vector<LogLocation> location
     remove_backups(search.spool_directory, log);
     remove_backups(state_directory / kBackupDirectory, log);
   }
-  *waiting_backup_count =
-      restore_backups(state_directory / kBackupDirectory, search.spool_directory);
+  *waiting_backup_count = restore_backups(state_directory / kBackupDirectory,
+                                          search.spool_directory, spdlog::level::err);
   return logs;
+}
+
+void LogRecovery::restore_waiting_backups() const {
+  *waiting_backup_count = restore_backups(state_directory / kBackupDirectory,
+                                          search.spool_directory, spdlog::level::debug);
 }
 
 void LogRecovery::preserve_logs(const std::vector<OpenLog>& logs) const {

@@ -20,6 +20,8 @@ struct LogRecovery {
   // See AgentConfig::recover_logs.
   [[nodiscard]] std::vector<OpenLog> recover_logs(std::vector<LogLocation> locations,
                                                   const std::vector<FileRecord>& records) const;
+  // Moves the waiting backups into the spool if it has space for them now. A scan then finds them.
+  void restore_waiting_backups() const;
   // Call it when the process ends, after the agent's destruction. It backs up each deleted log with
   // uncaptured bytes, and leaves the descriptors that are still needed in the store.
   void preserve_logs(const std::vector<OpenLog>& logs) const;

@@ -32,6 +32,7 @@ namespace {
 constexpr Duration kControlRetryInterval = 5s;
 constexpr Duration kResolveInterval = 10s;
 constexpr Duration kIdleResolveInterval = 15min;
+constexpr Duration kBackupRetryInterval = 5s;
 constexpr Duration kDescriptorStoreInterval = 1s;
 constexpr Duration kFinalSaveTimeout = 20s;
 
@@ -205,6 +206,8 @@ class Service {
     registrations_.push_back(loop_.add_timer(kDescriptorStoreInterval, [this](TimePoint) {
       descriptor_store_->store_logs(agent_->list_open_logs());
     }));
+    registrations_.push_back(
+        loop_.add_timer(kBackupRetryInterval, [this](TimePoint) { restore_waiting_backups(); }));
     if (captures_->get_descriptor() >= 0) {
       registrations_.push_back(
           loop_.watch_descriptor(captures_->get_descriptor(), EPOLLIN, [this](std::uint32_t) {
@@ -220,6 +223,16 @@ class Service {
           }
           if (changes.needs_scan) agent_->request_scan();
         }));
+  }
+
+  void restore_waiting_backups() {
+    const std::size_t count = *waiting_backup_count_;
+    if (count == 0 || std::exchange(is_restoring_backups_, true)) return;
+    executor_.submit(std::bind_front(&LogRecovery::restore_waiting_backups, make_log_recovery()),
+                     [this, count] {
+                       is_restoring_backups_ = false;
+                       if (agent_ && *waiting_backup_count_ < count) agent_->request_scan();
+                     });
   }
 
   void start_resolver() {
@@ -387,6 +400,7 @@ class Service {
   std::shared_ptr<DescriptorStore> descriptor_store_;
   std::shared_ptr<std::atomic<std::size_t>> waiting_backup_count_ =
       std::make_shared<std::atomic<std::size_t>>();
+  bool is_restoring_backups_ = false;
   bool is_stopping_ = false;
   FileDescriptor state_lock_;
 
