@@ -55,6 +55,17 @@ void Node::send_query(std::vector<std::string> servers, Buffer request,
   });
 }
 
+void Node::announce_access_digest(std::uint64_t digest) {
+  components_->context.condition.access_digest = digest;
+}
+
+std::optional<std::pair<std::uint64_t, TimePoint>> Node::find_access_digest(
+    const std::string& server) const {
+  const PeerLink* link = components_->context.links.find_link(compute_server_id(server));
+  if (link == nullptr || !link->get_condition().access_digest) return std::nullopt;
+  return std::pair(*link->get_condition().access_digest, link->get_condition_time());
+}
+
 void Node::process(TimePoint now) { components_->process_inputs(now); }
 
 TimePoint Node::get_next_deadline() const { return components_->get_next_deadline(); }

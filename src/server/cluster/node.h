@@ -47,6 +47,12 @@ class Node final : public Task, public catalog::Coordinator {
   void send_query(std::vector<std::string> servers, Buffer request,
                   std::function<void(QueryAnswers)> callback);
 
+  // Every later frame carries `digest`.
+  void announce_access_digest(std::uint64_t digest);
+  // From the latest frame of `server`, with the time of its arrival.
+  [[nodiscard]] std::optional<std::pair<std::uint64_t, TimePoint>> find_access_digest(
+      const std::string& server) const;
+
   void process(TimePoint now) override;
   [[nodiscard]] TimePoint get_next_deadline() const override;
 

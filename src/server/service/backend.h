@@ -39,6 +39,7 @@ class Backend {
     return cluster_->get_node().estimate_time();
   }
   // On a single server, no query arrives and none is answered.
+  [[nodiscard]] cluster::Node& get_node() const { return cluster_->get_node(); }
   void set_query_handler(cluster::QueryHandler handler);
   void send_query(const std::vector<std::string>& servers, Buffer request,
                   std::function<void(cluster::QueryAnswers)> callback);

@@ -59,6 +59,11 @@ FleetService::FleetService(runtime::EventLoop& loop, Backend& backend,
   }
   update_clock();
   if (backend_.is_disk_upgraded()) access_.get_revocations().resume_upgrade();
+  access_.set_digest_reader([this](const std::string& server) {
+    const auto digest = backend_.get_node().find_access_digest(server);
+    return digest ? std::optional(fleet::AccessControl::PeerDigest{digest->first, digest->second})
+                  : std::nullopt;
+  });
   backend_.set_query_handler(std::bind_front(&FleetService::answer_query, this));
   update_peers();
 }
@@ -80,6 +85,7 @@ void FleetService::process(TimePoint /*now*/) {
   if (placement_ != backend_.get_placement()) update_peers();
   if (order_index_.set_groups_current(last_expiry_time_ != 0 && has_all_orders()))
     hooks_.handle_order_change("");
+  backend_.get_node().announce_access_digest(access_.get_revocations().get_access_digest());
 }
 
 std::optional<std::vector<std::string>> FleetService::list_peers() const {
