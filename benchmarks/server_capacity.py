@@ -1,5 +1,5 @@
 #!/usr/bin/env python3
-"""Measures `haul serve` as packaged, or its kernel peer, over a veth link. Needs root.
+"""Measures `haul serve` as packaged, or a peer, over a veth link. Needs root.
 
 The main scenario is `production`: three replicas, and many slow trucks beside a few fast ones.
 A third of their links cannot join, so most trucks stripe, and a quarter of their files compress.
@@ -20,6 +20,7 @@ from pathlib import Path
 sys.path.insert(0, str(Path(__file__).resolve().parents[1] / "tests"))
 
 from capacity.bench import Bench, read_packaged_capabilities  # noqa: E402
+from capacity.minio_peer import measure_minio  # noqa: E402
 from harness.namespaces import find_missing_kernel_mptcp  # noqa: E402
 from harness.processes import Event, Process  # noqa: E402
 from harness.testbed import Testbed  # noqa: E402
@@ -27,6 +28,8 @@ from harness.testbed import Testbed  # noqa: E402
 KEEPALIVE_SETTLING_S = 5  # A connection sends frequent keepalives after its last data.
 PRODUCTION_FILE_S = 16  # The time that each truck of the mix takes for one file.
 PRODUCTION_ARGUMENTS = ("--stripped-fraction", 0.33, "--compressible-fraction", 0.25)
+RELATIVE_METRICS = {"peer_bytes_per_byte": "cluster_sent_bytes_total",
+                    "exported_bytes_per_byte": "exported_bytes_total"}
 
 
 def read_kilobytes(path: str, field: str) -> float:
@@ -48,23 +51,35 @@ def check_loads(loads: list[Process]) -> None:
 
 
 def describe_throughput(rate: float, efficiency: float, cpu: Event) -> Event:
+    metrics = cpu.get("server", {})
     return {"gbit_per_s": rate * 8e-9, "gbit_per_cpu_s": efficiency * 8e-9,
             "cpu_s_per_gb": 1e9 / efficiency,
             "process_cpu_s_per_gb": 1e9 * cpu["process_cores"] / rate,
             "disk_bytes_per_byte": cpu["events_per_s"]["disk_bytes"] / rate,
-            "peer_bytes_per_byte": cpu["server"]["cluster_sent_bytes_total"] / max(
-                cpu["server"]["cluster_committed_bytes_total"], 1), **cpu}
+            "packets_per_mb": [round(cpu["events_per_s"][name] * 1e6 / rate)
+                               for name in ("packets_in", "packets_out")],
+            **{name: count / max(metrics.get("cluster_committed_bytes_total", 0), 1)
+               for name, metric in RELATIVE_METRICS.items() if (count := metrics.get(metric))},
+            **cpu}
+
+
+def parse_mix(options: argparse.Namespace) -> list[tuple[int, float]]:
+    """The number of trucks in each class, and their Mbit/s."""
+    classes = [truck_class.split("x") for truck_class in options.mix.split(",")]
+    return [(round(float(count) * options.scale), float(mbit)) for count, mbit in classes]
 
 
 def measure_production(bench: Bench) -> Event:
+    mix = parse_mix(bench.options)
+    offered = {"offered_gbit_per_s": sum(count * mbit for count, mbit in mix) / 1000}
+    if bench.options.is_peer:
+        trucks = [(int(mbit * 125_000), int(mbit * 125_000 * PRODUCTION_FILE_S))
+                  for count, mbit in mix for _ in range(count)]
+        return offered | describe_throughput(*measure_minio(bench, trucks))
     bench.start_haul_server()
     loads = []
-    offered_mbit = 0.0
     mix_arguments = () if bench.options.plain else PRODUCTION_ARGUMENTS
-    for index, truck_class in enumerate(bench.options.mix.split(",")):
-        count, mbit = map(float, truck_class.split("x"))
-        count = round(count * bench.options.scale)
-        offered_mbit += count * mbit
+    for index, (count, mbit) in enumerate(mix):
         loads.append(bench.start_load(
             "--connections", count, "--busy-connections", count, "--trucks", count,
             "--truck-prefix", f"class{index}-", "--truck-mbit", mbit,
@@ -82,7 +97,7 @@ def measure_production(bench: Bench) -> Event:
         summary = loads[-1].wait_for_event("summary")
         result["probe"] = {name: summary[name] for name in summary if name.endswith("_s")
                            and "_saved_" in name}
-    return {"offered_gbit_per_s": offered_mbit / 1000, **result}
+    return offered | result
 
 
 def measure_throughput(bench: Bench) -> Event:
@@ -234,14 +249,14 @@ SCENARIOS: dict[str, Callable[[Bench], Event]] = {
     "throughput": measure_throughput, "joins": measure_joins, "memory": measure_memory,
     "rejoins": measure_rejoins, "storm": measure_storm, "reconnect": measure_reconnect,
     "small-files": measure_small_files, "overload": measure_overload}
-PEER_SCENARIOS = ("throughput", "joins", "memory")
+PEER_SCENARIOS = {"peer": ("throughput", "joins", "memory"), "minio": ("production",)}
 
 
 def parse_arguments() -> argparse.Namespace:
     parser = argparse.ArgumentParser(description=__doc__)
     parser.add_argument("scenario", choices=SCENARIOS)
     parser.add_argument("--systems", default="haul",
-                        help="to run alternately: haul, peer, or the path of another build")
+                        help="to run alternately: haul, peer, minio, or the path of another build")
     parser.add_argument("--runs", type=int, default=1)
     parser.add_argument("--cores", type=int, help="of all servers (default: one for each)")
     parser.add_argument("--first-cpu", type=int, help="of the server (default: it gets the last)")
@@ -260,6 +275,8 @@ def parse_arguments() -> argparse.Namespace:
                         help="production: every link joins and no file compresses")
     parser.add_argument("--paced", action="store_true",
                         help="senders limit their own rate, as those of the peer and of 0.1.1 do")
+    parser.add_argument("--export", action="store_true",
+                        help="the servers export to MinIO over TLS; give --warm-up 20 or more")
     parser.add_argument("--load-arguments", default="", help="production: more for `haul load`")
     parser.add_argument("--probe-rate", type=float, default=0,
                         help="production: further files of 100 kB a second, whose time is reported")
@@ -281,20 +298,23 @@ def parse_arguments() -> argparse.Namespace:
     options.cores = options.cores or (3 if options.replicated else 1)
     if options.rtt_ms is None:
         options.rtt_ms = 55 if options.scenario == "production" else 0
-    if "peer" in options.systems and options.rtt_ms:
-        parser.error("only haul's load generator adds --rtt-ms, so the peer is not comparable")
-    if "peer" in options.systems and (reason := find_missing_kernel_mptcp()):
-        parser.error(reason)
-    if "peer" in options.systems and options.scenario not in PEER_SCENARIOS:
-        parser.error(f"the peer runs only {', '.join(PEER_SCENARIOS)}")
+    for peer in PEER_SCENARIOS.keys() & options.systems.split(","):
+        if options.scenario not in PEER_SCENARIOS[peer]:
+            parser.error(f"{peer} runs only {', '.join(PEER_SCENARIOS[peer])}")
+        if options.rtt_ms or options.export:
+            parser.error(f"{peer} is comparable only with --rtt-ms 0 and without --export")
+        if peer == "peer" and (reason := find_missing_kernel_mptcp()):
+            parser.error(reason)
+    if options.export and options.scenario == "overload":
+        parser.error("overload has its own server configuration, which excludes --export")
     return options
 
 
 def main() -> None:
     options = parse_arguments()
     for system in options.systems.split(",") * options.runs:
-        options.is_peer = system == "peer"
-        binary = None if system in ("haul", "peer") else Path(system).resolve()
+        options.is_peer = system in PEER_SCENARIOS
+        binary = None if system == "haul" or options.is_peer else Path(system).resolve()
         with tempfile.TemporaryDirectory(dir=options.directory) as directory:
             with Testbed(Path(directory), binary) as testbed:
                 result = SCENARIOS[options.scenario](Bench(testbed, options))

@@ -12,7 +12,8 @@ from collections.abc import Sequence
 from pathlib import Path
 
 from capacity.cpu_profile import SAMPLE_HZ, classify_samples
-from harness.namespaces import Namespace
+from harness.export_targets import S3Target
+from harness.namespaces import Namespace, enter_namespace
 from harness.processes import Event, Process
 from harness.testbed import REPOSITORY_ROOT, Testbed, get_default_binary
 
@@ -24,7 +25,7 @@ TICKS_PER_SECOND = os.sysconf("SC_CLK_TCK")
 MODERATED_QUEUE_COUNT = min(8, os.cpu_count() or 1)
 SERVICE_PATH = REPOSITORY_ROOT / "packaging/systemd/haul-server.service.in"
 OVERLOAD_METRICS = (r"handshakes_total|repaired_bytes|discarded|_drop|for_memory|received_\w*bytes"
-                    r"|cluster_(?:sent|committed)_bytes")
+                    r"|cluster_(?:sent|committed)_bytes|exported_bytes_total")
 KERNEL_SUBFLOW_ADDRESSES = ("10.2.0.11", "10.2.0.12")
 
 
@@ -108,6 +109,8 @@ class Bench:
             map_path = self.testbed.make_path("map.json")
             map_path.write_text(json.dumps({"servers": members}))
             arguments += ("--cluster-map", map_path)
+        if options.export:
+            arguments += ("--config", self.start_export_target())
         if options.threads or not options.replicated:
             arguments += ("--threads", options.threads or options.cores)
         limits = ["setpriv", ",+".join(["--bounding-set=-all", *options.capabilities.split(",")])]
@@ -120,6 +123,17 @@ class Bench:
                 "--credentials", self.testbed.get_credentials("server", member["name"]),
                 *arguments)
             process.wait_while_running(lambda: process.is_listening(port + 1), "the listener")
+
+    def start_export_target(self) -> Path:
+        """Starts MinIO on the generators' processors. Returns the servers' configuration file."""
+        processors = os.sched_getaffinity(0)
+        os.sched_setaffinity(0, self.client_cpus)
+        with enter_namespace(self.server):
+            target = S3Target(self.testbed, uses_tls=True)
+        os.sched_setaffinity(0, processors)
+        config_path = self.testbed.make_path("server.toml")
+        config_path.write_text(f'{target.get_config()}ca_file = "{target.certificate_path}"\n')
+        return config_path
 
     def start_load(self, *arguments: object, prefix: str = "10.64.0.0/16",
                    thread_count: int | None = None, file_rate: float = 0) -> Process:
@@ -167,6 +181,7 @@ class Bench:
             {thread: fields[0] / 1e9 for thread, fields in server_threads.items()},
             {thread: fields[0] / 1e9 for thread, fields in generator_threads.items()},
             {"packets_in": server_link[1], "packets_out": server_link[9],
+             "wire_bytes_in": server_link[0],
              "link_drops": sum(link[3] + link[11] for link in links),
              "disk_bytes": sum(map(read_written_bytes, self.servers)),
              "interrupts": count_interrupts(self.server_cpus),
@@ -201,6 +216,7 @@ class Bench:
                 "busiest_thread_cores": max(server_cores.values()),
                 # Near 1, the result is the generator's limit.
                 "busiest_generator_thread_cores": max(generator_cores.values(), default=0),
+                "generator_cores": sum(generator_cores.values()),
                 "events_per_s": {name: round((count - start.event_counts[name]) / duration_s)
                                  for name, count in end.event_counts.items()}}
 

@@ -26,6 +26,8 @@ BUCKET = "uploads"
 # Has characters that a URL must encode, so every request tests the signature.
 PREFIX = "fleet 1+2/"
 INTERNAL_PREFIX = ".haul/"
+MINIO_ENVIRONMENT = {"MINIO_ROOT_USER": ACCESS_KEY_ID, "MINIO_ROOT_PASSWORD": SECRET_ACCESS_KEY,
+                     "MINIO_UPDATE": "off", "MINIO_BROWSER": "off"}
 
 
 def find_program(name: str) -> str | None:
@@ -34,6 +36,21 @@ def find_program(name: str) -> str | None:
 
 def find_minio() -> str | None:
     return find_program("minio")
+
+
+def write_certificate(certificate_path: Path, host: str) -> None:
+    """Self-signed, with its key beside it where MinIO expects it."""
+    run_checked([
+        "openssl", "req", "-x509", "-newkey", "ec", "-pkeyopt", "ec_paramgen_curve:P-256",
+        "-nodes", "-subj", "/CN=minio", "-addext", f"subjectAltName=IP:{host}",
+        "-out", certificate_path, "-keyout", certificate_path.with_name("private.key")])
+
+
+def create_s3_client(url: str, certificate_path: Path) -> Any:
+    return boto3.Session().client(
+        "s3", endpoint_url=url, region_name="us-east-1", verify=str(certificate_path),
+        aws_access_key_id=ACCESS_KEY_ID, aws_secret_access_key=SECRET_ACCESS_KEY,
+        config=botocore.config.Config(retries={"total_max_attempts": 1}, proxies={}))
 
 
 class S3Target:
@@ -47,15 +64,8 @@ class S3Target:
         self.certificate_path = testbed.make_path("certificates") / "public.crt"
         self.certificate_path.parent.mkdir()
         if uses_tls:
-            run_checked([
-                "openssl", "req", "-x509", "-newkey", "ec", "-pkeyopt", "ec_paramgen_curve:P-256",
-                "-nodes", "-subj", "/CN=minio", "-addext", f"subjectAltName=IP:{host}",
-                "-out", self.certificate_path,
-                "-keyout", self.certificate_path.with_name("private.key")])
-        self.client = boto3.Session().client(
-            "s3", endpoint_url=self.url, region_name="us-east-1", verify=str(self.certificate_path),
-            aws_access_key_id=ACCESS_KEY_ID, aws_secret_access_key=SECRET_ACCESS_KEY,
-            config=botocore.config.Config(retries={"total_max_attempts": 1}))
+            write_certificate(self.certificate_path, host)
+        self.client = create_s3_client(self.url, self.certificate_path)
         self.process: Process
         self.start()
         self.client.create_bucket(Bucket=BUCKET)
@@ -67,8 +77,7 @@ class S3Target:
         self.process = self.testbed.start_process(
             "minio", [find_minio(), "server", "--quiet", "--address", self.address,
                       "--certs-dir", self.certificate_path.parent, self.data_directory],
-            env=os.environ | {"MINIO_ROOT_USER": ACCESS_KEY_ID, "MINIO_UPDATE": "off",
-                              "MINIO_ROOT_PASSWORD": SECRET_ACCESS_KEY, "MINIO_BROWSER": "off"})
+            env=os.environ | MINIO_ENVIRONMENT)
         self.process.wait_while_running(self._is_ready, "the S3 API")
 
     def get_config(self, secret_access_key: str = SECRET_ACCESS_KEY, bucket: str = BUCKET,
