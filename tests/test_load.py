@@ -73,6 +73,24 @@ def test_interval_starts_at_the_given_time_and_records_each_file(testbed):
     assert server.fetch_sha256(files[0]["name"]) == hashes[files[0]["name"]]
 
 
+def test_seed_repeats_the_arrivals_and_files(testbed):
+    cluster_path = write_cluster_file(testbed, testbed.start_server())
+
+    def record_files(seed):
+        record_path = testbed.make_path("records.jsonl")
+        run_load(testbed, "--cluster", cluster_path, "--connections", 4,
+                 "--duration", 1, "--file-rate", 30, "--size-scale", 0.001, "--seed", seed,
+                 "--record", record_path)
+        records = [json.loads(line) for line in record_path.read_text().splitlines()]
+        return (sorted((record["arrival_s"], record["size"])
+                       for record in records if record["event"] == "file"),
+                sorted(record["sha256"] for record in records if record["event"] == "saved"))
+
+    files = record_files(7)
+    assert all(files)
+    assert record_files(7) == files != record_files(8)
+
+
 def test_server_that_dies_before_the_interval_fails_the_run(testbed):
     server = testbed.start_server()
     load = testbed.start_haul("load", "--json", "--cluster", write_cluster_file(testbed, server),

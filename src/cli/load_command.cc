@@ -222,6 +222,8 @@ void add_fleet_options(Command& command, LoadArguments& arguments) {
 
 void add_schedule_options(Command& command, LoadArguments& arguments) {
   load::Options& options = arguments.load;
+  command.add_option("--seed", &options.seed,
+                     "Repeats the arrivals, files and links of a run (default: a new seed)");
   command
       .add_option("--start-at", &arguments.start_unix_seconds,
                   "Unix time before which the rates do not apply")

@@ -25,11 +25,12 @@ mptcp::InterfacePolicy enable_first_paths(std::size_t path_count) {
 }  // namespace
 
 Fleet::Fleet(runtime::EventLoop& loop, const Options& options, const Content& content,
-             std::size_t thread_index)
+             std::size_t thread_index, std::uint64_t seed)
     : loop_(loop),
       options_(options),
       thread_index_(thread_index),
-      truck_context_{options, content, random_, statistics_,
+      workload_random_(seed),
+      truck_context_{options, content, statistics_,
                      fmt::format("load/{:016x}/", random_.draw_u64())},
       network_(loop, options, random_, statistics_) {}
 
@@ -96,9 +97,11 @@ void Fleet::open_connections() {
         .interface_policy = enable_first_paths(options_.adds_paths_late ? 1 : kMaxPathCount),
         .stream = {},
         .idle_timeout = std::nullopt};
-    std::ranges::rotate(config.servers,
-                        config.servers.begin() + random_.draw_below(config.servers.size()));
-    trucks_.push_back(std::make_unique<Truck>(truck_context_, network_.add_host(), config));
+    std::ranges::rotate(config.servers, config.servers.begin() +
+                                            workload_random_.draw_below(config.servers.size()));
+    TruckHost& host = network_.add_host(workload_random_);
+    trucks_.push_back(
+        std::make_unique<Truck>(truck_context_, host, config, workload_random_.draw_u64()));
     connecting_trucks_.push_back(trucks_.back().get());
   }
 }
@@ -143,12 +146,13 @@ void Fleet::enqueue_due_files(TimePoint now) {
     // The first time is the start of the interval, which is no arrival.
     if (next_file_time_ != *start_time_) {
       // A Zipf distribution with exponent 1/2: 1% of the trucks have 10% of the files.
-      const double position = std::pow(random_.draw_fraction(), 2);
+      const double position = std::pow(workload_random_.draw_fraction(), 2);
       const auto rank = static_cast<std::size_t>(position * (trucks_.size() - busy_count));
       trucks_[busy_count + rank]->enqueue_scheduled_file(next_file_time_);
       network_.wake_host(busy_count + rank);
     }
-    next_file_time_ += 1ns + from_seconds(-std::log1p(-random_.draw_fraction()) * mean_gap_seconds);
+    next_file_time_ +=
+        1ns + from_seconds(-std::log1p(-workload_random_.draw_fraction()) * mean_gap_seconds);
   }
 }
 

@@ -15,7 +15,7 @@ class Fleet final : private Task {
  public:
   // `loop`, `options` and `content` must outlive the fleet.
   Fleet(runtime::EventLoop& loop, const Options& options, const Content& content,
-        std::size_t thread_index);
+        std::size_t thread_index, std::uint64_t seed);
   Expected<> open(const CredentialsFactory& create_credentials);
 
   [[nodiscard]] std::uint64_t get_connected_count() const {
@@ -43,6 +43,7 @@ class Fleet final : private Task {
   const Options& options_;
   std::size_t thread_index_;
   SecureRandom random_;
+  SeededRandom workload_random_;  // Draws the trucks, and then the arrivals.
   Statistics statistics_;
   TruckContext truck_context_;
   FleetNetwork network_;

@@ -78,9 +78,9 @@ std::optional<std::size_t> FleetNetwork::find_host_index(const SocketAddress& ad
   return index;
 }
 
-emulator::Workload FleetNetwork::create_links() {
+emulator::Workload FleetNetwork::create_links(RandomSource& random) const {
   emulator::Workload links = options_.links;
-  links.seed = random_.draw_u64();
+  links.seed = random.draw_u64();
   const double rate_mbit = options_.is_paced ? 0 : compute_link_rate(options_, mtu_) * 8e-6;
   if (links.paths.empty() && (rate_mbit > 0 || options_.round_trip_time > 0s ||
                               options_.loss_fraction > 0 || options_.stripped_link_fraction > 0)) {
@@ -93,14 +93,14 @@ emulator::Workload FleetNetwork::create_links() {
                         .mtu = mtu_});
   }
   for (emulator::PathConfig& path : links.paths) {
-    if (random_.draw_bool(options_.stripped_link_fraction)) {
+    if (random.draw_bool(options_.stripped_link_fraction)) {
       path.middleboxes.push_back({emulator::StripOptionsConfig{}});
     }
   }
   return links;
 }
 
-TruckHost& FleetNetwork::add_host() {
+TruckHost& FleetNetwork::add_host(RandomSource& link_random) {
   const std::size_t index = hosts_.size();
   mptcp::EndpointConfig config;
   config.local_ports.resize(ports_per_host_);
@@ -110,9 +110,9 @@ TruckHost& FleetNetwork::add_host() {
   for (InterfaceId id = 0; id < options_.path_count; ++id) {
     interfaces.push_back({id, fmt::format("path{}", id), get_address(index, id), mtu_});
   }
-  hosts_.push_back(
-      {std::make_unique<TruckHost>(std::move(config), std::move(interfaces), create_links(),
-                                   random_, static_cast<PacketSink&>(*this))});
+  hosts_.push_back({std::make_unique<TruckHost>(std::move(config), std::move(interfaces),
+                                                create_links(link_random), random_,
+                                                static_cast<PacketSink&>(*this))});
   if (const double rate = compute_link_rate(options_, mtu_); options_.is_paced && rate > 0) {
     for (InterfaceId id = 0; id < options_.path_count; ++id) {
       hosts_.back().host->get_endpoint().set_rate_limit(id, rate);

@@ -22,8 +22,8 @@ class FleetNetwork final : private Task, private PacketSink {
   ~FleetNetwork() override;
   Expected<> open(std::size_t thread_index, std::size_t host_count);
 
-  // Hosts have consecutive indexes from 0.
-  TruckHost& add_host();
+  // Hosts have consecutive indexes from 0. `link_random` draws the properties of the links.
+  TruckHost& add_host(RandomSource& link_random);
   // Call it after changing the host's client from outside its turn.
   void wake_host(std::size_t host_index) { schedule_host(host_index, loop_.get_time()); }
   [[nodiscard]] JoinMonitor& get_join_monitor() { return monitor_; }
@@ -46,7 +46,7 @@ class FleetNetwork final : private Task, private PacketSink {
   [[nodiscard]] IpAddress get_address(std::size_t host_index, std::size_t path_index) const;
   // Returns nullopt if no host has this address, or the host is cut off.
   [[nodiscard]] std::optional<std::size_t> find_host_index(const SocketAddress& address) const;
-  [[nodiscard]] emulator::Workload create_links();
+  [[nodiscard]] emulator::Workload create_links(RandomSource& random) const;
   void receive_packet(Bytes packet);
   void schedule_host(std::size_t host_index, TimePoint deadline);
 

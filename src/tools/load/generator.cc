@@ -17,8 +17,8 @@ constexpr Duration kInitialJoinTimeout = 5s;
 
 class FleetThread {
  public:
-  FleetThread(const Options& options, const Content& content, std::size_t index)
-      : fleet_(std::in_place, loop_, options, content, index), thread_([this] {
+  FleetThread(const Options& options, const Content& content, std::size_t index, std::uint64_t seed)
+      : fleet_(std::in_place, loop_, options, content, index, seed), thread_([this] {
           runtime::set_thread_name("haul-load");
           loop_.run();
           fleet_.reset();
@@ -153,7 +153,7 @@ Expected<Statistics> generate_load(Options options, const ProgressHandlers& hand
   HAUL_TRY(check_options(options));
   const auto create_credentials = make_credentials_factory(options);
   HAUL_TRY(create_credentials);
-  SecureRandom random;
+  SeededRandom random(options.seed.value_or(SecureRandom().draw_u64()));
   const bool has_files = options.file_rate > 0 || options.busy_connection_count > 0;
   const auto max_drawn_size = static_cast<std::uint64_t>(kMaxDrawnFileSize * options.size_scale);
   const Content content(random, has_files ? options.file_size.value_or(max_drawn_size) : 0,
@@ -162,7 +162,7 @@ Expected<Statistics> generate_load(Options options, const ProgressHandlers& hand
   const TimePoint connect_time = runtime::read_clock();
   FleetThreads threads;
   for (std::size_t index = 0; index < options.thread_count; ++index) {
-    threads.push_back(std::make_unique<FleetThread>(options, content, index));
+    threads.push_back(std::make_unique<FleetThread>(options, content, index, random.draw_u64()));
   }
   for (const auto& result :
        call_all(threads, [&](Fleet& fleet) { return fleet.open(*create_credentials); })) {

@@ -19,6 +19,8 @@ struct Options {
   // host without being assigned to it, so that its kernel sends no RST.
   IpPrefix source_prefix;
   std::uint64_t thread_count = 1;
+  // Of the workload: arrivals, sizes, contents and links. Names, keys and tokens are always new.
+  std::optional<std::uint64_t> seed;  // Empty draws one.
 
   // With an authority directory, `truck_count` certificates are issued in memory, named
   // `truck_name_prefix` and a number. Otherwise all connections use one truck's credentials.

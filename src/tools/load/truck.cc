@@ -16,8 +16,10 @@ constexpr std::uint64_t kBusyQueueBytes = 4 * kMebibyte;
 
 }  // namespace
 
-Truck::Truck(TruckContext& context, TruckHost& host, const upload::ClientConfig& config)
+Truck::Truck(TruckContext& context, TruckHost& host, const upload::ClientConfig& config,
+             std::uint64_t seed)
     : context_(context),
+      random_(seed),
       name_(config.tls_context->get_credentials()->get_identity().name),
       client_(host.get_driver(), config, std::bind_front(&Truck::handle_event, this)),
       subscriber_(context.options.subscribes ? &host.add_subscriber(config) : nullptr) {}
@@ -25,9 +27,9 @@ Truck::Truck(TruckContext& context, TruckHost& host, const upload::ClientConfig&
 Truck::File& Truck::enqueue_file(TimePoint arrival_time) {
   const Options& options = context_.options;
   const std::uint64_t size = options.file_size.value_or(
-      static_cast<std::uint64_t>(draw_file_size(context_.random) * options.size_scale));
+      static_cast<std::uint64_t>(draw_file_size(random_) * options.size_scale));
   auto source = context_.content.create_source(
-      context_.random, fmt::format("{}{}", context_.file_name_prefix, context_.file_count++), size,
+      random_, fmt::format("{}{}", context_.file_name_prefix, context_.file_count++), size,
       ordinal_);
   if (!std::exchange(has_requested_epoch_, true)) {
     client_.reserve_ordinal("", 0, [this](TimePoint, const Expected<upload::Ordinal>& epoch) {

@@ -12,7 +12,6 @@ namespace haul::load {
 struct TruckContext {
   const Options& options;
   const Content& content;
-  RandomSource& random;
   Statistics& statistics;
   std::string file_name_prefix;  // Unique to the run and the thread.
   std::uint64_t file_count = 0;
@@ -23,7 +22,8 @@ struct TruckContext {
 
 class Truck {
  public:
-  Truck(TruckContext& context, TruckHost& host, const upload::ClientConfig& config);
+  Truck(TruckContext& context, TruckHost& host, const upload::ClientConfig& config,
+        std::uint64_t seed);
 
   [[nodiscard]] mptcp::Stream* get_stream() const { return client_.get_active_stream(); }
   // The client's side of the handshake ends before the server has verified its certificate.
@@ -62,6 +62,7 @@ class Truck {
   void record_time_to_saved(const File& file, double seconds);
 
   TruckContext& context_;
+  SeededRandom random_;  // Its own, so that its files do not depend on the timing of other trucks.
   std::string name_;
   std::vector<File> files_;
   bool is_busy_ = false;
