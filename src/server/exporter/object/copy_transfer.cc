@@ -153,12 +153,13 @@ class MultipartTransfer final : public Operation<WriteResult> {
   void hash_part(Payload payload, const MemoryLease& lease) {
     context_.jobs.submit(
         [payload = std::move(payload), builder = builder_]() mutable {
+          const bool is_first_part = builder.get_hash().byte_count == 0;
           Sha256State part_hash;
           for (const SharedBytes& chunk : payload.chunks) {
-            part_hash.update(chunk.view);
+            if (!is_first_part) part_hash.update(chunk.view);
             builder.append_bytes(chunk.view);
           }
-          payload.sha256 = part_hash.compute_digest();
+          payload.sha256 = (is_first_part ? builder.get_hash() : part_hash).compute_digest();
           return std::pair(std::move(payload), std::move(builder));
         },
         bind_step([this, lease](std::pair<Payload, HashListBuilder> hashed) {
