@@ -10,11 +10,12 @@ from pathlib import Path
 sys.path.append(str(Path(__file__).resolve().parents[1] / "tests"))
 
 from harness import Testbed, wait_until  # noqa: E402
-from harness.export_checks import make_config, write_files  # noqa: E402
-from harness.export_targets import S3Target  # noqa: E402
+from harness.export_checks import write_files  # noqa: E402
+from harness.export_targets import BUCKET, PREFIX, S3Target  # noqa: E402
 from harness.ingest_tier import IngestTier, list_uploads  # noqa: E402
 from harness.policy import set_retention  # noqa: E402
 
+ARCHIVES = ["none", "plain", "versioned"]  # The last two are buckets of MinIO.
 SERVER_COUNT = 3
 TIMEOUT_S = 900
 # Truck N has 1 / (N + 1) times as many files as the first.
@@ -37,10 +38,13 @@ def sum_cpu_seconds(tier: IngestTier) -> float:
                for path in Path(f"/proc/{server.process.popen.pid}/task").glob("*/schedstat")) / 1e9
 
 
-def measure_rate(command: str, file_count: int, has_archive: bool) -> str:
+def measure_rate(command: str, file_count: int, archive: str) -> str:
     with tempfile.TemporaryDirectory() as directory, Testbed(Path(directory)) as testbed:
-        target = S3Target(testbed) if has_archive else None
-        tier = IngestTier(testbed, make_config(target) if target else "", SERVER_COUNT)
+        target = S3Target(testbed) if archive != "none" else None
+        bucket = BUCKET if archive == "versioned" else "plain"
+        if target:
+            target.client.create_bucket(Bucket="plain")
+        tier = IngestTier(testbed, target.get_config(bucket=bucket) if target else "", SERVER_COUNT)
         server = tier.servers[0]
         file_count = save_files(tier, file_count)
         if target:
@@ -56,7 +60,8 @@ def measure_rate(command: str, file_count: int, has_archive: bool) -> str:
             wait_until(lambda: tier.sum_metric("retention_deleted_uploads_total") >= file_count,
                        "the deletions", TIMEOUT_S)
         duration_s, cpu_s = time.monotonic() - start_s, sum_cpu_seconds(tier) - start_cpu_s
-        if list_uploads(server) or (target and target.list_keys()):
+        if list_uploads(server) or (target and "Contents" in target.client.list_objects_v2(
+                Bucket=bucket, Prefix=PREFIX + "truck")):
             raise RuntimeError(f"files remain after {command}")
     return f"{file_count / duration_s:.0f} files/s, {cpu_s / file_count * 1e6:.0f} CPU-us per file"
 
@@ -66,12 +71,11 @@ def main() -> None:
     parser.add_argument("--files", type=int, default=20_000)
     parser.add_argument("--commands", nargs="+", choices=["erase", "retention"],
                         default=["erase", "retention"])
-    parser.add_argument("--archives", nargs="+", choices=["none", "minio"],
-                        default=["none", "minio"])
+    parser.add_argument("--archives", nargs="+", choices=ARCHIVES, default=ARCHIVES)
     arguments = parser.parse_args()
     for command in arguments.commands:
         for archive in arguments.archives:
-            result = measure_rate(command, arguments.files, has_archive=archive == "minio")
+            result = measure_rate(command, arguments.files, archive)
             print(f"{command}, archive={archive}: {result}", flush=True)
 
 

@@ -8,7 +8,7 @@ Users could not keep video for 30 days without a cron job of `erase`, which remo
 ## The design
 
 The rules are [one replicated record](deletion.md#where-holds-live). Each truck is scanned by the first of its replicas that answers, through the ordinary
-list, so [segments](catalog-segments.md) need no expiry of their own. The expired versions of a page are one batch of [the agreed deletion](deletion.md), and
+list, so [segments](holds-and-segments.md) need no expiry of their own. The expired versions of a page are one batch of [the agreed deletion](deletion.md), and
 `AgeLimit` is the whole rule of age.
 
 | Choice | Rejected |

@@ -14,8 +14,7 @@ namespace {
 constexpr Duration kLongestMaxAge = 36'500 * 24h;
 
 Expected<std::string> parse_case_id(std::string_view text) {
-  const std::string case_id(text);
-  return catalog::validate_case_id(case_id).map([&] { return case_id; });
+  return catalog::validate_case_id(std::string(text)).map([&] { return std::string(text); });
 }
 
 Expected<std::string> parse_truck(std::string_view text) {

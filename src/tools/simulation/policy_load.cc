@@ -127,7 +127,7 @@ void PolicyLoad::release_all_holds() {
 }
 
 void PolicyLoad::check_hold_list() {
-  const Command command = [this](catalog::Policy& policy, const ResultHandler& handle_result) {
+  Command command = [this](catalog::Policy& policy, const ResultHandler& handle_result) {
     policy.list_holds([this, handle_result](const Expected<std::vector<catalog::Hold>>& holds) {
       for (const std::string& case_id : held_case_ids_) {
         if (holds && std::ranges::count(*holds, case_id, &catalog::Hold::case_id) == 0) {
