@@ -410,7 +410,7 @@ paths:
         default: {$ref: "#/components/responses/Error"}
     put:
       operationId: changeLabels
-      summary: Set labels of up to 200 trucks
+      summary: Set labels of trucks, up to 3,000 pairs of both
       parameters:
         - {name: truck, in: query, required: true, schema: {type: array, items: {type: string}}}
         - {name: label, in: query, required: true, schema: {type: array, items: {type: string}}, description: "KEY=VALUE, or KEY= to delete it."}

@@ -4,6 +4,7 @@ import concurrent.futures
 import ctypes
 import json
 import os
+import shutil
 import stat
 import tempfile
 import time
@@ -13,7 +14,7 @@ import pytest
 
 from harness import open_route, wait_until
 from harness.agents import Agent
-from harness.export_checks import make_config
+from harness.export_checks import make_config, wait_for_eviction
 from harness.export_targets import BUCKET, PREFIX, WebhookReceiver
 from harness.files import write_random_file
 from harness.ingest_tier import IngestTier
@@ -50,9 +51,10 @@ def call_agent(agent, command, *arguments):
 
 
 @pytest.mark.threaded
-def test_labels_reach_the_list_the_webhook_and_the_object(testbed, s3):
+def test_labels_reach_the_list_the_webhook_the_object_and_a_rebuild(testbed, s3):
     webhook = WebhookReceiver(testbed)
-    agent = make_agent(IngestTier(testbed, make_config(s3, webhook=webhook), 3), "")
+    tier = IngestTier(testbed, make_config(s3, webhook=webhook), 3)
+    agent = make_agent(tier, "")
     agent.start()
     agent.wait_for_log("scanned the spool")
     path, sha256 = make_file(agent)
@@ -67,6 +69,15 @@ def test_labels_reach_the_list_the_webhook_and_the_object(testbed, s3):
     assert {name.lower(): value for name, value in header["Metadata"].items()
             if name.lower().startswith("label-")} == {
         "label-trip": "T-991", "label-note": 'a,b%20"%C3%B6"%20<i>%205%25'}
+    wait_for_eviction(tier)
+    tier.kill()
+    for server in tier.servers:
+        shutil.rmtree(server.data_directory)
+    tier.start()
+    wait_until(lambda: tier.servers[0].run_admin("list").returncode == 0, "the rebuilt index")
+    for label, count in (("Trip=T-991", 1), ("Trip=other", 0)):
+        result = tier.servers[0].run_admin("list", "--json", "--label", label)
+        assert (result.returncode, len(result.stdout.splitlines())) == (0, count)
 
 
 @pytest.mark.parametrize("source_root", [None, "/dev/shm"])

@@ -3,6 +3,8 @@
 import hashlib
 import json
 
+import pytest
+
 from harness import wait_until
 from harness.admin_api import call_api
 from harness.generated_fleet import generate_healthy_trucks, start_fleet
@@ -88,8 +90,9 @@ def test_one_request_reaches_several_trucks(testbed):
         assert server.run_admin("request", *arguments, "--wait", "none").returncode == exit_code
 
 
-def test_a_group_and_its_rollout_lie_between_the_fleet_and_the_truck(testbed):
-    tier = IngestTier(testbed, "", 3)
+@pytest.mark.parametrize("server_count", [1, 3])
+def test_a_group_and_its_rollout_lie_between_the_fleet_and_the_truck(testbed, server_count):
+    tier = IngestTier(testbed, "", server_count)
     server = tier.servers[0]
     canary, overridden, outsider = list_names(0, 20)[:3]
     names = [canary, list_names(20, 60)[0], overridden, outsider]

@@ -106,15 +106,17 @@ class Downloader {
     Expected<OutputDirectory::File> file = directory_.open_partial_file(name);
     HAUL_TRY(file);
     const std::uint64_t resumed_size = file->hash.byte_count;
-    const Expected<> result =
-        download_remainder(client, entry, file->hash, [&](Bytes bytes) -> Expected<> {
+    const Expected<> result = download_remainder(
+        client, entry, file->hash,
+        [&](Bytes bytes) -> Expected<> {
           if (!write_all(file->descriptor, bytes)) {
             return make_system_error(errno == ENOSPC ? ErrorCause::kNoSpace : ErrorCause::kFailed,
                                      "the write failed");
           }
           add_progress(bytes.size());
           return {};
-        });
+        },
+        total_count_ < kConnectionCount ? kConcurrentRangeCount : 1);
     if (!result && (!result.error().is_temporary() || file->hash.byte_count == 0)) {
       directory_.remove_partial_file(name);
       // A power loss may have damaged the bytes of the earlier run.

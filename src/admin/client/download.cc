@@ -13,7 +13,6 @@ using catalog::CatalogEntry;
 
 // A download overlaps the server's reads, the transfers and the hash; see journal/admin-api.md.
 constexpr std::uint64_t kRangeSize = 16 * kMebibyte;
-constexpr std::size_t kConcurrentRangeCount = 3;
 constexpr Duration kFollowInterval = 100ms;
 constexpr Duration kFollowRetryTimeout = 60s;
 
@@ -39,8 +38,9 @@ Expected<std::string> fetch_range(Client& client, const upload::VersionKey& key,
 
 // Passes the committed bytes from `offset` to `consume`.
 Expected<> fetch_bytes(Client& client, const CatalogEntry& entry, std::uint64_t offset,
-                       bool is_seal_compared, const BlockConsumer& consume) {
-  // Range N uses connection N modulo kConcurrentRangeCount, and the first is that of `client`.
+                       bool is_seal_compared, const BlockConsumer& consume,
+                       std::size_t connection_count = kConcurrentRangeCount) {
+  // Range N uses connection N modulo `connection_count`, and the first is that of `client`.
   std::deque<Client> other_clients;
   std::deque<std::future<Expected<std::string>>> ranges;
   std::size_t started_count = 0;
@@ -48,13 +48,13 @@ Expected<> fetch_bytes(Client& client, const CatalogEntry& entry, std::uint64_t 
     if (offset >= entry.committed_offset) return;
     const server::ByteRange range{offset, std::min(offset + kRangeSize, entry.committed_offset)};
     offset = range.end;
-    const std::size_t index = started_count++ % kConcurrentRangeCount;
+    const std::size_t index = started_count++ % connection_count;
     if (index > other_clients.size()) other_clients.push_back(client);
     ranges.push_back(std::async(std::launch::async, fetch_range,
                                 std::ref(index == 0 ? client : other_clients[index - 1]), entry.key,
                                 range, is_seal_compared));
   };
-  for (std::size_t index = 0; index < kConcurrentRangeCount; ++index) start_range();
+  for (std::size_t index = 0; index < connection_count; ++index) start_range();
   while (!ranges.empty()) {
     const Expected<std::string> bytes = ranges.front().get();
     ranges.pop_front();
@@ -101,13 +101,15 @@ Expected<CatalogEntry> poll_version(Client& client, const upload::VersionKey& ke
 }  // namespace
 
 Expected<> download_remainder(Client& client, const CatalogEntry& entry, Sha256State& hash,
-                              const BlockConsumer& consume) {
-  Expected<> result = fetch_bytes(client, entry, hash.byte_count, entry.is_complete(),
-                                  [&](Bytes bytes) -> Expected<> {
-                                    hash.update(bytes);
-                                    HAUL_TRY(check_digest(entry, hash));
-                                    return consume(bytes);
-                                  });
+                              const BlockConsumer& consume, std::size_t connection_count) {
+  Expected<> result = fetch_bytes(
+      client, entry, hash.byte_count, entry.is_complete(),
+      [&](Bytes bytes) -> Expected<> {
+        hash.update(bytes);
+        HAUL_TRY(check_digest(entry, hash));
+        return consume(bytes);
+      },
+      connection_count);
   Expected<> comparison = check_digest(entry, hash);
   if (comparison) return result;
   // The server verifies this read itself, and so records the loss of an exported object.

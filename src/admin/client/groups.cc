@@ -1,6 +1,8 @@
 #include "admin/client/groups.h"
 
+#include <algorithm>
 #include <nlohmann/json.hpp>
+#include <span>
 
 #include "admin/client/json_fields.h"
 #include "base/text.h"
@@ -10,6 +12,9 @@ namespace haul::admin {
 namespace {
 
 constexpr std::string_view kGroupRow = "{:32}  {:>7}  {}\n";
+// Of the trucks. With the labels, it stays below the server's limit on a header.
+constexpr std::size_t kMaxQuerySize = 48 * kKibibyte;
+constexpr std::size_t kMinBatchCount = 16;
 
 Expected<> visit_groups(Client& client, const std::function<void(const Json& group)>& visit) {
   return Client::read_json(client.send_request("GET", kGroupsPath, {}), [&](const Json& response) {
@@ -35,20 +40,31 @@ std::string format_group_row(const Json& group) {
 Expected<> change_labels(Client& client, const std::vector<std::string>& trucks,
                          const std::vector<std::string>& labels, const OutputWriter& write) {
   for (const std::string& truck : trucks) HAUL_TRY(tls::validate_name(truck));
-  for (std::size_t start = 0; start < trucks.size(); start += kMaxLabelledTruckCount) {
+  const auto write_page = [&](const Json& page) {
+    std::string text;
+    for (const Json& truck : page.at("trucks"))
+      text += fmt::format("{}: {}\n", format_field(truck, "name"), format_labels_field(truck));
+    return write(text);
+  };
+  // Large batches rewrite the servers' files least often, but a slow disk needs small ones.
+  std::size_t batch_count =
+      kMaxLabelChangeCount / std::clamp<std::size_t>(labels.size(), 1, upload::kMaxLabelCount);
+  for (std::span<const std::string> remaining = trucks; !remaining.empty();) {
     QueryParameters parameters;
     for (const std::string& label : labels) parameters.emplace("label", label);
-    for (std::size_t index = start; index < std::min(trucks.size(), start + kMaxLabelledTruckCount);
-         ++index)
-      parameters.emplace("truck", trucks[index]);
-    HAUL_TRY(Client::read_json(
-        client.send_request("PUT", kLabelsPath, parameters), [&](const Json& page) {
-          std::string text;
-          for (const Json& truck : page.at("trucks"))
-            text +=
-                fmt::format("{}: {}\n", format_field(truck, "name"), format_labels_field(truck));
-          return write(text);
-        }));
+    std::size_t count = 0;
+    for (std::size_t size = 0;
+         count < std::min(batch_count, remaining.size()) && size < kMaxQuerySize; ++count) {
+      size += server::format_query({{"truck", remaining[count]}}).size() + 1;
+      parameters.emplace("truck", remaining[count]);
+    }
+    const Expected<std::string> response = client.send_request("PUT", kLabelsPath, parameters);
+    if (!response && response.error().is_temporary() && count > kMinBatchCount) {
+      batch_count = count / 4;
+      continue;
+    }
+    HAUL_TRY(Client::read_json(response, write_page));
+    remaining = remaining.subspan(count);
   }
   return {};
 }

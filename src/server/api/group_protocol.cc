@@ -42,9 +42,9 @@ Expected<LabelChange> parse_label_change(QueryParameters parameters) {
   const Expected<upload::Labels> labels = upload::parse_labels(take_values(parameters, "label"));
   HAUL_TRY(labels);
   HAUL_TRY(ParameterReader(std::move(parameters)).finish_reading());
-  if (labels->empty() || trucks.empty() || trucks.size() > kMaxLabelledTruckCount) {
-    return make_error(ErrorCause::kInvalidArgument, "expected a label, and 1 to {} trucks",
-                      kMaxLabelledTruckCount);
+  if (labels->empty() || trucks.empty() || trucks.size() * labels->size() > kMaxLabelChangeCount) {
+    return make_error(ErrorCause::kInvalidArgument, "expected 1 to {} pairs of a truck and a label",
+                      kMaxLabelChangeCount);
   }
   for (const std::string& truck : trucks) HAUL_TRY(tls::validate_name(truck));
   for (const auto& [key, value] : *labels) {

@@ -8,7 +8,7 @@ namespace haul::admin {
 
 inline constexpr std::string_view kLabelsPath = "/v1/labels";
 inline constexpr std::string_view kGroupsPath = "/v1/groups";
-inline constexpr std::size_t kMaxLabelledTruckCount = 200;  // In one request.
+inline constexpr std::size_t kMaxLabelChangeCount = 3000;  // Trucks times labels, in one request.
 
 // One layer of configuration, for the trucks that match `selector`.
 struct GroupLayer {

@@ -16,7 +16,7 @@ inline constexpr std::size_t kMaxDocumentKeySize = 256;
 inline constexpr std::size_t kMaxDocumentContentSize = kMebibyte;
 // Of all documents together, as Document::get_size() counts them. Suspensions may raise it to
 // twice this, so that other documents never keep one out. Local documents do not count.
-inline constexpr std::size_t kMaxDocumentTableSize = 1024 * kMebibyte;
+inline constexpr std::size_t kMaxDocumentTableSize = 2 * kGibibyte;
 // The unit of comparison between servers, and of storage. Part of both formats.
 inline constexpr std::size_t kBucketCount = 256;
 using BucketIndex = std::uint8_t;

@@ -112,7 +112,7 @@ Expected<> submit_file(const std::filesystem::path& state_directory, const Submi
   HAUL_TRY(upload::validate_labels(submission.labels));
   while (true) {
     bool is_name_taken = false;
-    const Expected<> result =
+    Expected<> result =
         attempt_submission(state_directory, request.path, submission, is_name_taken);
     if (result) break;
     if (!is_name_taken) return result;
