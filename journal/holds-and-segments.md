@@ -1,6 +1,8 @@
 # Holds and catalog segments: the models
 
-**None of this is implemented.** This entry is for whoever builds it. Names in capitals are the models' constants; `models/check.sh --trace MODEL NAME=false` prints each counterexample.
+This entry preceded the code. Names in capitals are the models' constants; `models/check.sh --trace MODEL NAME=false` prints each counterexample.
+
+[catalog-segments.md](catalog-segments.md) describes the segments that were built.
 
 **Problem.** Recovery scans every file ever saved: with a million files, a study of 0.2.1 measured 300 s for a refill and 501 s for a rebuild. Its design
 moves old records into immutable segments per truck, named by numbered roots, as the [checkpoint of the manifest streams](manifest-streams.md). Retention

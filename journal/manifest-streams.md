@@ -87,9 +87,10 @@ At first the skip also trusted a reference that a peer had supplied since the up
 whose commit the third, newer disk had missed. Records that have changed since the first start no longer count. If such disks had already served together
 under 0.2.1, and it was stopped before its own sweep ended, their records still mix the two ages; no stored evidence shows that.
 
-## The checkpoint (not built)
+## The checkpoint (the draft)
 
-The streams are the log, and catalog segments with their roots will be its checkpoint.
+The streams are the log, and catalog segments with their roots are its checkpoint. [catalog-segments.md](catalog-segments.md) says where
+they differ from this draft.
 
 - A check costs one LIST for stream 0, and at most one for each stream **that still has objects**, in 16 concurrent ranges from eight streams on. It
   skips from key to cursor and never iterates over the cursors, so deleted streams cost nothing. Until then, 40 servers with weekly restarts add 2,000

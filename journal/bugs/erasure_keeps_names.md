@@ -1,4 +1,4 @@
-# Erasure keeps names, sizes and hashes (open)
+# Erasure keeps names, sizes and hashes
 
 **Found by.** Code review (RS21).
 
@@ -6,7 +6,7 @@
 
 **Cause.** A tombstone has the key of its version, and must outlast every old disk and backup.
 
-**Why it stays open.** No fix fits the formats and promises of 0.2. Neither design was built.
+**Why it stayed open in 0.2.** No fix fitted its formats and promises.
 
 - Forgetting the tombstone lets a late write bring the erased version back (`erasure LATE_MESSAGE=true` in `models/checks.txt`).
 - A tombstone under a hashed key means nothing to a 0.2.0 replica, which would keep and serve the content. Every release needs the plain
@@ -17,4 +17,8 @@
   miss the other versions in them.
 - A server must recognize the name when an old disk presents it, so whoever has the disk could still confirm a guessed name.
 
-**Test.** `tests/known_issues/recorded_server/erasure_keeps_names.py`.
+**Fix.** Checkpoints delete whole manifests, and a tombstone in the [catalog](../catalog-segments.md) loses its name after at most 14 days. Its hash
+includes the upload id, so it confirms no name by itself. Without eviction there is no catalog, and the names still stay.
+
+**Test.** `test_erasure_forgets_the_name_and_the_hash`. It replaces a script that looked directly after `erase`, and so demanded more than the 30 days
+of the design; it waits with a `catalog_delay` of 0, and also searches the decompressed segments.

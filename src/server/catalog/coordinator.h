@@ -142,6 +142,8 @@ class Coordinator {
   // Both require a map.
   [[nodiscard]] virtual std::uint32_t get_partition(const std::string& truck) const = 0;
   [[nodiscard]] virtual OwnPartitions list_own_partitions(TimePoint time) const = 0;
+  // Succeeds if no later map than this server's has committed anything before the call.
+  virtual void confirm_map(Callback<> callback) = 0;
   // Empty until it is known and durable.
   [[nodiscard]] virtual std::optional<ClusterId> get_cluster_id() const = 0;
   // Identifies this server among a cluster's members, in a key. Empty while it is none of them.

@@ -3,6 +3,7 @@
 #include "server/cluster/core/wall_clocks.h"
 #include "server/cluster/node_components.h"
 #include "server/cluster/quorum/copy_search.h"
+#include "server/cluster/quorum/map_confirmation.h"
 #include "server/cluster/quorum/sync_operation.h"
 
 namespace haul::cluster {
@@ -113,6 +114,12 @@ std::uint32_t Node::get_partition(const std::string& truck) const {
 
 catalog::OwnPartitions Node::list_own_partitions(TimePoint time) const {
   return components_->catch_up.list_first_partitions(time);
+}
+
+void Node::confirm_map(Callback<> callback) {
+  Context& context = components_->context;
+  context.post_event(
+      [&context, callback = std::move(callback)] { cluster::confirm_map(context, callback); });
 }
 
 std::optional<ClusterId> Node::get_cluster_id() const {

@@ -66,6 +66,7 @@ class Node final : public Task, public catalog::Coordinator {
       const std::string& truck) const override;
   [[nodiscard]] std::uint32_t get_partition(const std::string& truck) const override;
   [[nodiscard]] catalog::OwnPartitions list_own_partitions(TimePoint time) const override;
+  void confirm_map(Callback<> callback) override;
   [[nodiscard]] std::optional<ClusterId> get_cluster_id() const override;
   [[nodiscard]] std::string get_member_tag() const override;
   [[nodiscard]] bool may_replace_cluster(const catalog::ArchivedCluster& cluster) const override;

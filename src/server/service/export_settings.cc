@@ -114,8 +114,7 @@ void read_export_config(config::Table table, exporter::ExportConfig& config) {
   table.read("concurrency", config.concurrency, 1, 256);
   table.read_byte_count("part_size", config.part_bytes, exporter::kMinPartSize, 5 * kGibibyte);
   table.read("rebuild_index", config.rebuild_index);
-  if (table.has_key("catalog_delay"))
-    table.read("catalog_delay", config.catalog_delay.emplace(), 0s);
+  table.read("catalog_delay", config.catalog_delay, 0s);
   table.read("scrub_interval", config.scrub_interval, 1s);
   table.read("scrub_objects_per_second", config.scrub_objects_per_second, 1, 10'000);
   table.read_byte_count("scrub_rate", config.scrub_bytes_per_second, kKibibyte, 16 * kGibibyte);

@@ -210,8 +210,7 @@ class Auditor {
       const auto has_record = [&](SyncedState& disk) {
         return disk.find_record(key).value_or(storage::UploadRecord{}).state.is_live();
       };
-      if (cluster_.get_shape().catalog_delay && std::ranges::none_of(disks, has_record))
-        return true;
+      if (std::ranges::none_of(disks, has_record)) return true;
       return !entry || std::ranges::any_of(disks, [&](SyncedState& disk) {
         const storage::UploadState state =
             disk.find_record(key).value_or(storage::UploadRecord{}).state;

@@ -155,7 +155,7 @@ ClusterRunResult run_shape(const ClusterShape& shape) {
           "removes, {} checked erasures by age, {} gets, {} lists: {} "
           "observations\n",
           shape.member_count, shape.truck_count, shape.has_archive, shape.evicts,
-          to_seconds(shape.catalog_delay.value_or(24h)), timeline.get_log(),
+          to_seconds(shape.catalog_delay), timeline.get_log(),
           cluster.describe_state() + describe_records(cluster), history.uploads.size(),
           history.removes.size(), cluster.get_age_checker().count_checked_erasures(),
           history.gets.size(), history.lists.size(), observation_count),

@@ -41,7 +41,7 @@ struct ClusterShape {
   ArchiveFeatures archive_features;
   Duration partial_idle_time = 1h;
   Duration scrub_interval = 10s;
-  std::optional<Duration> catalog_delay;
+  Duration catalog_delay = 24h;
   Duration export_delay = 2min;
   // The share of commits after which the disks are searched for two synced copies.
   double commit_check_probability = 1;

@@ -174,12 +174,12 @@ class PageBuilder : public std::enable_shared_from_this<PageBuilder> {
       page_.versions.push_back({.key = version.key});
       auto set_result = std::bind_front(&PageBuilder::set_result, shared_from_this(),
                                         std::cref(version), page_.versions.size() - 1);
-      if (cataloged &&
-          (merged == cataloged->state || (cataloged->is_forgotten && merged.is_removed() &&
-                                          cataloged->state.is_covered(merged.latest_attempt)))) {
+      if (cataloged && merged == cataloged->state) {
         set_result(CommittedVersion());
       } else {
-        read_indexed_version(version, *goal, std::move(set_result));
+        // An old disk's bytes do not matter once a tombstone in the segments covers them.
+        read_indexed_version(version, merged.is_removed() ? SyncGoal::kState : *goal,
+                             std::move(set_result));
       }
     }
     finish_version();

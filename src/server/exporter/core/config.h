@@ -99,7 +99,7 @@ struct ExportConfig {
   std::uint64_t scrub_objects_per_second = 40;            // Manifests included.
   std::uint64_t scrub_bytes_per_second = 20 * kMebibyte;  // Where a check reads the object.
   // The proven age at which an evicted record may leave the index for a catalog segment.
-  std::optional<Duration> catalog_delay;
+  Duration catalog_delay = 24h;
 
   // Restores the records of all exported uploads from the target at every start. Off because it
   // reads all manifests, which a server without an index does by itself. Turn it on after restoring

@@ -34,6 +34,10 @@ class ScriptedCoordinator final : public catalog::Coordinator {
   [[nodiscard]] catalog::OwnPartitions list_own_partitions(TimePoint) const override {
     return rank == 0U ? catalog::OwnPartitions{.merged_partitions = {0}} : catalog::OwnPartitions();
   }
+  void confirm_map(Callback<> callback) override {
+    callback(is_map_current ? Expected<>()
+                            : make_error(ErrorCause::kUnavailable, "a later map exists"));
+  }
   [[nodiscard]] std::optional<catalog::ClusterId> get_cluster_id() const override {
     return is_id_known ? std::optional(id) : std::nullopt;
   }
@@ -73,6 +77,7 @@ class ScriptedCoordinator final : public catalog::Coordinator {
   bool is_checked = false;
   bool is_history_unverified = false;
   bool is_id_known = true;
+  bool is_map_current = true;
   bool has_read_quorum = true;
   bool is_rebuilding = false;
 

@@ -50,8 +50,7 @@ CheckpointPass::CheckpointPass(const CatalogParts& parts, TimePoint now)
 }
 
 Duration CheckpointPass::get_interval() const {
-  return std::clamp(context_.config.catalog_delay.value_or(Duration::max()) / 2, kMinPassInterval,
-                    kMaxPassInterval);
+  return std::clamp(context_.config.catalog_delay / 2, kMinPassInterval, kMaxPassInterval);
 }
 
 TimePoint CheckpointPass::get_next_deadline() const {
@@ -87,7 +86,8 @@ void CheckpointPass::take_cursors() {
   const auto set_cursors = bind_step([this](catalog::ManifestCursors advanced) {
     pass_->cursors = std::move(advanced);
     pass_->cursor_time = context_.jobs.get_time();
-    await_merges(pass_->cursor_time);
+    // Another checkpoint's cursors may cover entries that only the replicas of a later map have.
+    context_.coordinator.confirm_map(bind_step([this] { await_merges(context_.jobs.get_time()); }));
   });
   if (!pass_->deletes_manifests)
     return set_cursors(Expected<catalog::ManifestCursors>(std::move(cursors)));
@@ -203,9 +203,10 @@ void CheckpointPass::finish_pass(const Expected<>& result) {
   const TimePoint now = context_.jobs.get_time();
   failure ? timer_.record_failure("the catalog's checkpoint", *failure, now)
           : timer_.record_success();
-  const bool is_writer = context_.config.catalog_delay && context_.may_evict();
+
   const bool is_incomplete =
-      failure || (is_writer && (pass.map_version == 0 || pass.partitions.has_unmerged_partition));
+      failure ||
+      (context_.may_evict() && (pass.map_version == 0 || pass.partitions.has_unmerged_partition));
   timer_.time =
       now + (is_incomplete ? std::min(get_interval(), kMaxFirstPassDelay) : get_interval());
 }

@@ -100,13 +100,12 @@ class TruckPass final : public Operation<> {
   }
 
   [[nodiscard]] Duration get_delay(const UploadState& state) const {
-    const Duration delay = context_.config.catalog_delay.value_or(Duration::max());
+    const Duration delay = context_.config.catalog_delay;
     return state.is_removed() ? std::min(delay, kMaxTombstoneDelay) : delay;
   }
 
   [[nodiscard]] Duration get_forget_delay() const {
-    return kForgetDelayFactor *
-           std::min(context_.config.catalog_delay.value_or(Duration::max()), kMaxTombstoneDelay);
+    return kForgetDelayFactor * std::min(context_.config.catalog_delay, kMaxTombstoneDelay);
   }
 
   void look_up_records() {
@@ -257,7 +256,7 @@ class TruckPass final : public Operation<> {
 
 // A partition that has not merged is in a handoff, and so has no stable map.
 bool may_change_catalog(const Context& context) {
-  return context.config.catalog_delay && context.may_evict() && context.archive.is_writable() &&
+  return context.may_evict() && context.archive.is_writable() &&
          context.archive.is_location_confirmed() && context.archive.is_index_complete() &&
          !context.coordinator.needs_archive_check() &&
          context.coordinator.get_stable_map_version() != 0;

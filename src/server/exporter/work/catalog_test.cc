@@ -1,0 +1,224 @@
+#include <algorithm>
+#include <map>
+
+#include <gtest/gtest.h>
+
+#include "server/exporter/segment/checkpoint.h"
+#include "server/exporter/testing/exporter_fixture.h"
+
+namespace haul::exporter {
+namespace {
+
+using catalog::CatalogedVersion;
+using upload::VersionKey;
+
+class CatalogTest : public ExporterFixture {
+ protected:
+  CatalogTest() {
+    config_.catalog_delay = 10s;
+    bucket_.page_size = 100;
+    restart_server();
+    coordinator_->is_checked = true;
+    run_for(1s);  // The first verification and scrub end, so that none misses the objects of
+                  // store_record().
+    select_fault_ = [this](RequestKind kind, const std::string& key) {
+      if (kind == RequestKind::kGet) ++read_counts_[key];
+      return RequestFault{10ms};
+    };
+  }
+  ~CatalogTest() override { select_fault_ = nullptr; }
+
+  storage::AgedRoot get_root() { return harness_->get_store().find_catalog_root(truck_).value(); }
+
+  [[nodiscard]] std::size_t count_keys(std::string_view part) const {
+    return std::ranges::count_if(bucket_.objects, [&](const auto& object) {
+      return object.first.find(part) != std::string::npos;
+    });
+  }
+
+  [[nodiscard]] std::size_t count_reads(std::string_view part) const {
+    std::size_t count = 0;
+    for (const auto& [key, read_count] : read_counts_)
+      count += key.find(part) != std::string::npos ? read_count : 0;
+    return count;
+  }
+
+  // An exported record whose recording ended at `unix_seconds`.
+  VersionKey store_record(const std::string& name, std::int64_t unix_seconds) {
+    const TestFile file = make_test_file(name, 10);
+    harness_->get_store().merge_state(file.key,
+                                      {.latest_attempt = file.attempt,
+                                       .modification_time_ns = Duration(unix_seconds * 1s).count(),
+                                       .seal = file.seal,
+                                       .completions = {{file.attempt, unix_seconds, true}},
+                                       .exports = {{.key = name,
+                                                    .is_copy = true,
+                                                    .attempt = file.attempt,
+                                                    .size = 10,
+                                                    .sha256 = file.seal.sha256,
+                                                    .tag = "1"}},
+                                       .archived_attempt = file.attempt},
+                                      [](const auto&) {});
+    return file.key;
+  }
+
+  std::vector<VersionKey> list_keys(catalog::SegmentQuery query) {
+    std::vector<VersionKey> keys;
+    for (query.root = get_root();; query.after = keys.back()) {
+      const auto page = harness_
+                            ->wait_for_result<catalog::SegmentPage>(
+                                std::bind_front(&Exporter::list_cataloged, exporter_.get(), query))
+                            .value();
+      for (const CatalogedVersion& version : page.versions) keys.push_back(version.key);
+      if (!page.is_truncated) return keys;
+    }
+  }
+
+  Expected<catalog::CatalogedVersions> find_version(const storage::AgedRoot& root,
+                                                    const VersionKey& key) {
+    return harness_->wait_for_result<catalog::CatalogedVersions>(
+        std::bind_front(&Exporter::find_cataloged, exporter_.get(), root, std::vector{key}));
+  }
+
+  const std::string truck_ = make_test_file("", 0).key.truck;
+  std::map<std::string, std::size_t> read_counts_;
+};
+
+TEST_F(CatalogTest, ARecordLeavesOnlyAtItsAgeAndKeepsIt) {
+  config_.catalog_delay = 1min;
+  restart_server();
+  const TestFile file = save_file(make_test_file("clip", 1000));
+  run_for(40s);
+  const storage::UploadState state = get_record(file).state;
+  EXPECT_EQ(get_root().root.version_count, 1U);
+  EXPECT_TRUE(state.is_complete());
+  for (int index = 0; index < 10; ++index) {
+    store_record(std::to_string(index), 1);
+    run_for(10s);
+  }
+  EXPECT_EQ(get_record(file).state, storage::UploadState());
+  const CatalogedVersion version = find_version(get_root(), file.key).value().at(0).value();
+  EXPECT_EQ(version.state, state);
+  EXPECT_GT(version.age, 135s);
+  EXPECT_LT(version.age, 141s);
+}
+
+TEST_F(CatalogTest, ListingsOfManySegmentsAreCompleteAndReadOnlyMatchingBlocks) {
+  std::map<VersionKey, std::int64_t> end_seconds;
+  std::int64_t unix_seconds = 1'000'000;
+  for (const std::size_t count : {6000, 2000, 600, 100, 3}) {
+    for (std::size_t index = 0; index < count; ++index) {
+      unix_seconds += 1000;
+      end_seconds[store_record(fmt::format("{}/{:09}", index % 3, unix_seconds), unix_seconds)] =
+          unix_seconds;
+    }
+    run_for(20s);
+  }
+  EXPECT_EQ(count_keys("/segments/"), 5U);
+  const auto select_keys = [&](const auto& is_selected) {
+    std::vector<VersionKey> keys;
+    for (const auto& [key, seconds] : end_seconds) {
+      if (is_selected(key, seconds)) keys.push_back(key);
+    }
+    return keys;
+  };
+  restart_server();
+  read_counts_.clear();
+  constexpr std::int64_t kSinceSeconds = 3'000'000;
+  EXPECT_EQ(list_keys({.filter = {Duration(kSinceSeconds * 1s).count(),
+                                  Duration((kSinceSeconds + 9000) * 1s).count()}}),
+            select_keys([](const auto&, auto seconds) {
+              return seconds >= kSinceSeconds && seconds <= kSinceSeconds + 9000;
+            }));
+  EXPECT_LE(count_reads("/segments/"), 1U + 3U);  // An index, and a block of each directory.
+  for (const std::size_t limit : {7, 1000}) {
+    EXPECT_EQ(list_keys({.limit = limit}), select_keys([](const auto&, auto) { return true; }));
+  }
+  EXPECT_EQ(list_keys({.name_prefix = "1/"}),
+            select_keys([](const auto& key, auto) { return key.name[0] == '1'; }));
+  const VersionKey key = std::next(end_seconds.begin(), 4000)->first;
+  EXPECT_EQ(list_keys({.name = key.name}), std::vector{key});
+}
+
+TEST_F(CatalogTest, AReaderOfAnOldRootContinuesFromTheLatest) {
+  const VersionKey key = store_record("first", 1);
+  run_for(20s);
+  const storage::AgedRoot old_root = get_root();
+  store_record("second", 1);
+  run_for(20s);
+  ASSERT_EQ(count_keys("/segments/"), 1U);
+  restart_server();
+  EXPECT_TRUE(find_version(old_root, key).value().at(0));
+  std::erase_if(bucket_.objects, [](const auto& object) {
+    return object.first.find("/segments/") != std::string::npos;
+  });
+  restart_server();
+  EXPECT_EQ(find_version(get_root(), key).error().cause, ErrorCause::kUnavailable);
+}
+
+TEST_F(CatalogTest, ARootWhoseCommitFailedIsAdopted) {
+  coordinator_->uncommittable_keys.insert(storage::make_root_key(truck_));
+  const VersionKey first = store_record("first", 1);
+  run_for(20s);
+  EXPECT_TRUE(harness_->find_record(first).state.is_complete());
+  EXPECT_EQ(count_keys("/t/"), 0U);
+  const VersionKey second = store_record("second", 1);
+  coordinator_->uncommittable_keys.clear();
+  run_for(20s);
+  EXPECT_EQ(list_keys({}), (std::vector{first, second}));
+}
+
+TEST_F(CatalogTest, NoManifestIsDeletedUnderAMapThatMayBeOld) {
+  coordinator_->is_map_current = false;
+  export_file(make_test_file("clip", 1000));
+  run_for(1min);
+  EXPECT_GT(count_keys("/s/"), 0U);
+  coordinator_->is_map_current = true;
+  run_for(1min);
+  EXPECT_EQ(count_keys("/s/"), 0U);
+}
+
+TEST_F(CatalogTest, TheScrubReadsAManifestOnceAndRepeatsAPurgeOnce) {
+  coordinator_->is_checked = false;  // No checkpoint is written.
+  std::vector<TestFile> files;
+  for (int index = 0; index < 50; ++index)
+    files.push_back(save_file(make_test_file(std::to_string(index), 10)));
+  run_for(10min);
+  ASSERT_TRUE(remove_file(files[0]));
+  run_for(10min);
+  read_counts_.clear();
+  data_request_counts_.clear();
+  run_for(1h);
+  EXPECT_GT(count_reads("/s/"), 0U);
+  EXPECT_LE(count_reads("/s/"), count_keys("/s/"));
+  EXPECT_GT(std::exchange(data_request_counts_[RequestKind::kDelete], 0), 0U);
+  run_for(3h);
+  EXPECT_EQ(data_request_counts_[RequestKind::kDelete], 0U);
+}
+
+TEST(CheckpointTest, TheHorizonNeedsEveryPartitionAndOutlivesADeletion) {
+  Checkpoints checkpoints;
+  const auto add_checkpoint = [&](std::uint32_t partition_count,
+                                  std::vector<std::uint32_t> partitions,
+                                  std::vector<catalog::ManifestCursor> cursors) {
+    const std::uint64_t number = checkpoints.size() + 1;
+    std::string key = fmt::format("t/{:016x}", number);
+    checkpoints[key] = std::make_shared<Checkpoint>(
+        Checkpoint{number, partition_count, std::move(partitions), std::move(cursors)});
+    return key;
+  };
+  const std::string first = add_checkpoint(3, {0, 1}, {{1, 5}, {2, 5}});
+  EXPECT_TRUE(compute_horizon(checkpoints).empty());
+  add_checkpoint(3, {2}, {{1, 7}});
+  EXPECT_EQ(compute_horizon(checkpoints), (catalog::ManifestCursors{{1, 5}}));
+  add_checkpoint(3, {0}, {{1, 9}, {2, 5}});
+  add_checkpoint(3, {1}, {{1, 9}});
+  EXPECT_TRUE(list_replaced_checkpoints(checkpoints, 3).empty());
+  add_checkpoint(1, {0}, {{1, 6}, {2, 5}});
+  EXPECT_EQ(list_replaced_checkpoints(checkpoints, 1), std::vector{first});
+  EXPECT_EQ(compute_horizon(checkpoints), (catalog::ManifestCursors{{1, 7}, {2, 5}}));
+}
+
+}  // namespace
+
+}  // namespace haul::exporter
