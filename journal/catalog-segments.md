@@ -48,14 +48,33 @@ its cursors may come from another server's checkpoint, and cover entries that on
 
 It purged every tombstone in every pass (116 LISTs a second per server in the study), and read a manifest once for each of its entries. It now purges the
 tombstones that have changed since its previous pass, and remembers the entries of each manifest. A tombstone that leaves the index earlier is purged once more
-by the checkpoint. The sweep of 0.2.1 is gone with the streams; the one read after an upgrade keeps its position. `AgeMerger` still reads the whole
+by the checkpoint. In S3 it compares a segment's entries with a listing, and checks only the objects that differ.
+The sweep of 0.2.1 is gone with the streams; the one read after an upgrade keeps its position. `AgeMerger` still reads the whole
 index after a start, which now has a day or two of records. None of these gains was measured alone.
 
-MEASUREMENTS
+## Measurements
+
+`benchmarks/history_cost.py`: three servers, 12,000 trucks, generated records without objects in a directory in `/dev/shm`, so no request has the latency
+of S3. One run each, of an `-O1` build at a load average of about 100 on 32 cores. The active data was 20 files. Every list checks its count.
+
+| | 10 million | 100 million | Target | 0.2.1, 1 million (the study) |
+|---|---|---|---|---|
+| Rebuild, s | 8.4 | 6.7 | 120 | 501 |
+| Refill, s | 2.3 | 2.4 | 120 | 300 |
+| Adding a server, s | 3.1 | 3.0 | 300 | 318 |
+| Index files of a server, MB | 13.3 | 17.2 | ratio 1.5 | about 1,000 |
+| One truck's hour, s | 0.13 | 0.06 | 0.2 | |
+| The fleet after its last recording, s | 0.88 | 0.71 | 5 | 74 |
+| The fleet in a night without recordings, s | 0.72 | 1.72 | 5, ratio 1.5 | |
+| One truck's 833 and 8,333 files, s | 0.07 | 0.36 | | |
+
+The night misses the ratio. A root's record has eight time ranges, and 100 million records span ten days, so that query reads the 12,000 root objects;
+in S3 its first run would take longer. With 100,000 real files and a stub of S3, a refill took 1.8 s and a rebuild 1.4 s, against 1.2 s and 0.5 s with
+10,000. That history also has six times as many trucks, and every server commits every root in a rebuild.
 
 ## What remains
 
-- The scrub checks a segment's objects one by one, at its rate. Comparing listings would need sizes in `KeyPage`.
+- Deleting a manifest in S3 takes a HEAD and two listings, as any object does, although it has no parts.
 - Each export looks its name up in every segment's filter. A truck with two years has about 40 indexes of 35 kB (calculated), so the cache holds fewer
   trucks than a server replicates. Names cannot go into roots, which are never deleted.
 - Cursors of finished streams stay in every checkpoint and on every disk, up to 100,000.

@@ -140,6 +140,7 @@ class SimulatedArchive::Client final : public exporter::Target {
         page.is_truncated = page.keys.size() == kListPageSize;
         if (page.is_truncated) break;
         page.keys.push_back(key);
+        page.infos.push_back({object->content.size(), object->tag});
       }
       return page;
     });

@@ -67,6 +67,7 @@ struct UploadedPart {
 struct KeyPage {
   std::vector<std::string> keys;  // In byte order.
   bool is_truncated = false;      // Then `keys` is not empty.
+  std::vector<ObjectInfo> infos;  // Of each key, or empty if the listing has none.
 };
 
 // Asynchronous and single-threaded. Every request ends by a deadline, and none is retried. A

@@ -137,6 +137,7 @@ Expected<KeyPage> parse_listing(const HttpResponse& response, const std::string&
       return make_response_error(prefix, "order of keys");
     }
     page.keys.push_back(key.substr(bucket_prefix.size()));
+    page.infos.push_back({object.child("Size").text().as_ullong(), object.child_value("ETag")});
   }
   return page;
 }

@@ -84,6 +84,7 @@ KeyPage MemoryBucket::list_objects(const std::string& prefix, const std::string&
     page.is_truncated = page.keys.size() == page_size;
     if (page.is_truncated) break;
     page.keys.push_back(key);
+    page.infos.push_back({object.content.size(), object.tag});
   }
   return page;
 }

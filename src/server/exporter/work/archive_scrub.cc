@@ -15,6 +15,7 @@ constexpr const char* kProgressKey = "export_scrub";
 constexpr std::uint32_t kScrubPageSize = 500;
 constexpr std::size_t kMaxConcurrentCheckCount = 4;
 constexpr Duration kPageInterval = 10ms;
+constexpr int kCatalogPageRequestCount = 6;
 // After a temporary error, so that an outage does not consume the pass.
 constexpr Duration kFailurePause = 10s;
 constexpr Duration kRetryInterval = 1s;
@@ -124,18 +125,28 @@ void ArchiveScrub::read_page() {
     parts_.segments.clear_cache();
   }
   read_catalog_page(
-      parts_, progress_.after, kScrubPageSize, [this, callback](Expected<CatalogPage> page) {
+      parts_, progress_.after, storage::kMaxPageSize, [this, callback](Expected<CatalogPage> page) {
         if (page && page->defect) {
           catalog_failure_ = fmt::format("the archive scrub fails: {}", page->defect->message);
           spdlog::error("{}", catalog_failure_);
         }
-        callback(page.map([](CatalogPage& read) { return std::move(read.page); }));
+        if (!page) return callback(Expected<storage::ScanPage>(make_unexpected(page.error())));
+        omit_listed_records(context_, std::move(page->page.records),
+                            [callback, next = page->page.next](
+                                Expected<std::vector<storage::UploadRecord>> records) {
+                              callback(records.map([&](auto& unlisted) {
+                                return storage::ScanPage{std::move(unlisted), next};
+                              }));
+                            });
       });
 }
 
 void ArchiveScrub::handle_page(Expected<storage::ScanPage> page) {
   --running_count_;
   step_time_ = context_.jobs.get_time() + (page ? kPageInterval : kFailurePause);
+  // Its blocks and its listing.
+  if (progress_.source == Source::kCatalog)
+    step_time_ += kCatalogPageRequestCount * context_.config.get_scrub_request_time();
   if (!page)
     return spdlog::warn("the archive scrub cannot read its records: {}", page.error().message);
   page_ = std::move(*page);

@@ -87,8 +87,10 @@ class CatalogTest : public ExporterFixture {
 TEST_F(CatalogTest, ARecordLeavesOnlyAtItsAgeAndKeepsIt) {
   config_.catalog_delay = 1min;
   restart_server();
-  const TestFile file = save_file(make_test_file("clip", 1000));
-  run_for(40s);
+  const TestFile file = export_file(make_test_file("clip", 1000));
+  coordinator_->merge_manifest_cursors(
+      {{coordinator_->announcement.stream, coordinator_->announcement.number}});
+  run_for(35s);
   const storage::UploadState state = get_record(file).state;
   EXPECT_EQ(get_root().root.version_count, 1U);
   EXPECT_TRUE(state.is_complete());
@@ -194,6 +196,21 @@ TEST_F(CatalogTest, TheScrubReadsAManifestOnceAndRepeatsAPurgeOnce) {
   EXPECT_GT(std::exchange(data_request_counts_[RequestKind::kDelete], 0), 0U);
   run_for(3h);
   EXPECT_EQ(data_request_counts_[RequestKind::kDelete], 0U);
+}
+
+TEST_F(CatalogTest, TheScrubChecksOnlyTheObjectsThatAListingDoesNotConfirm) {
+  std::vector<TestFile> files;
+  for (int index = 0; index < 300; ++index)
+    files.push_back(save_file(make_test_file(std::to_string(index), 10)));
+  run_for(10min);
+  ASSERT_EQ(get_record(files[0]).state, storage::UploadState());
+  bucket_.objects.erase(make_content_key(files[100]));
+  bucket_.replace_object(make_content_key(files[200]), Buffer(10));
+  data_request_counts_.clear();
+  run_for(1h);
+  EXPECT_EQ(harness_->get_store().get_statistics().export_lost_upload_count, 2U);
+  EXPECT_LT(data_request_counts_[RequestKind::kHead] + data_request_counts_[RequestKind::kList],
+            20U);
 }
 
 TEST(CheckpointTest, TheHorizonNeedsEveryPartitionAndOutlivesADeletion) {

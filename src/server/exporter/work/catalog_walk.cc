@@ -1,6 +1,9 @@
 #include "server/exporter/work/catalog_walk.h"
 
+#include <algorithm>
+#include <iterator>
 #include <map>
+#include <set>
 #include <string>
 
 #include "server/exporter/core/concurrent_steps.h"
@@ -11,6 +14,71 @@
 
 namespace haul::exporter {
 namespace {
+
+// It skips from each page to the next object that it expects.
+class ListingComparison final : public Operation<std::vector<storage::UploadRecord>> {
+ public:
+  ListingComparison(Context& context, std::vector<storage::UploadRecord> records,
+                    ResultCallback callback)
+      : Operation(std::move(callback)), context_(context), records_(std::move(records)) {}
+
+  void start() {
+    for (const storage::UploadRecord& record : records_) {
+      for (storage::ExportRecord& object : list_needed_objects(record.state)) {
+        if (object.status == storage::ObjectStatus::kVerified && !object.is_partial &&
+            !object.tag.empty()) {
+          expected_infos_[object.key] = {object.size, std::move(object.tag)};
+        }
+      }
+    }
+    list_page("");
+  }
+
+ private:
+  void list_page(const std::string& last_key) {
+    const auto next = expected_infos_.upper_bound(last_key);
+    // A listing costs as much as about this many checks.
+    if (std::distance(next, expected_infos_.end()) < kMinListedObjectCount) return report_records();
+    const std::string& first_key = next->first;
+    const std::string prefix(first_key.begin(),
+                             std::ranges::mismatch(first_key, expected_infos_.rbegin()->first).in1);
+    context_.target->list_objects(
+        prefix.substr(0, prefix.rfind('/') + 1),
+        std::max(last_key, first_key.substr(0, first_key.size() - 1)),
+        bind_success_step([this](const KeyPage& page) { handle_page(page); }));
+  }
+
+  void handle_page(const KeyPage& page) {
+    std::ptrdiff_t match_count = 0;
+    for (std::size_t index = 0; index < std::min(page.keys.size(), page.infos.size()); ++index) {
+      const auto expected = expected_infos_.find(page.keys[index]);
+      const ObjectInfo& info = page.infos[index];
+      if (expected == expected_infos_.end() || expected->second.size != info.size ||
+          expected->second.tag != info.tag)
+        continue;
+      intact_keys_.insert(expected->first);
+      ++match_count;
+    }
+    page.is_truncated&& match_count > 0 ? list_page(page.keys.back()) : report_records();
+  }
+
+  void report_records() {
+    std::erase_if(records_, [this](const storage::UploadRecord& record) {
+      return std::ranges::all_of(list_needed_objects(record.state),
+                                 [this](const storage::ExportRecord& object) {
+                                   return intact_keys_.contains(object.key);
+                                 });
+    });
+    finish(std::move(records_));
+  }
+
+  static constexpr std::ptrdiff_t kMinListedObjectCount = 12;
+
+  Context& context_;
+  std::vector<storage::UploadRecord> records_;
+  std::map<std::string, ObjectInfo> expected_infos_;
+  std::set<std::string> intact_keys_;
+};
 
 void report_segments(const CatalogParts& parts, const storage::AgedRoot& root,
                      const Expected<>& result, const Callback<VerificationResult>& callback) {
@@ -57,6 +125,12 @@ void read_catalog_page(const CatalogParts& parts, const std::optional<upload::Ve
   };
   list_segment_entries(parts.segments, {.root = *root, .after = after, .limit = limit},
                        handle_page);
+}
+
+void omit_listed_records(Context& context, std::vector<storage::UploadRecord> records,
+                         Callback<std::vector<storage::UploadRecord>> callback) {
+  if (!context.target->has_reliable_tags()) return callback(std::move(records));
+  start_operation<ListingComparison>(context, std::move(records), std::move(callback));
 }
 
 void verify_segments(const CatalogParts& parts, const storage::AgedRoot& root,

@@ -20,6 +20,11 @@ struct CatalogPage {
 void read_catalog_page(const CatalogParts& parts, const std::optional<upload::VersionKey>& after,
                        std::size_t limit, const Callback<CatalogPage>& callback);
 
+// Returns those of `records` that need a check of their own: a listing, which costs one request
+// for 1,000 objects, shows the others' objects with their recorded sizes and tags.
+void omit_listed_records(Context& context, std::vector<storage::UploadRecord> records,
+                         Callback<std::vector<storage::UploadRecord>> callback);
+
 // Reads the segments that no page includes, and reports `defect`. If the round of verification
 // accepts losses, it gives the lost ones up.
 void verify_segments(const CatalogParts& parts, const storage::AgedRoot& root,
