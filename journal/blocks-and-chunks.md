@@ -1,6 +1,6 @@
 # Replicated blocks and archive commits: the models
 
-**None of this is implemented.** This entry is for whoever builds it. Names in capitals are the models' constants;
+**Blocks are not implemented**; [a profile](replicated-blocks.md) says why. This entry is for whoever builds them. Names in capitals are the models' constants;
 `models/check.sh --trace MODEL NAME=VALUE...` prints the counterexample of each line of `checks.txt`.
 
 **Problem.** At 0.2.1 three replicas cost 24 CPU-seconds per GB from slow trucks, and 2 bytes cross zones per byte. A prototype that replicates
