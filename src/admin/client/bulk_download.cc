@@ -5,6 +5,7 @@
 
 #include <mutex>
 #include <set>
+#include <utility>
 
 #include "admin/client/client_pool.h"
 #include "admin/client/download.h"
@@ -22,6 +23,9 @@ using catalog::CatalogEntry;
 using Clock = std::chrono::steady_clock;
 
 constexpr std::size_t kConnectionCount = 16;
+// Each request waits for a sync of the server's access log, which concurrent ones share.
+constexpr std::size_t kSmallFileConnectionCount = 64;
+constexpr std::uint64_t kSmallFileSize = 4 * kMebibyte;
 constexpr std::size_t kMaxVersionCount = 5'000'000;
 // So many temporary failures in a row mean that the server is down.
 constexpr std::size_t kMaxConsecutiveFailureCount = 2 * kConnectionCount;
@@ -174,7 +178,11 @@ Expected<> download_versions(Client& client, const BulkDownload& download,
   const Expected<OutputDirectory> directory = OutputDirectory::open(download.output_directory);
   HAUL_TRY(directory);
   Downloader downloader(*directory, *entries);
-  ClientPool(client, kConnectionCount)
+  const auto large_count = std::ranges::count_if(
+      *entries, [](const CatalogEntry& entry) { return entry.committed_offset > kSmallFileSize; });
+  // Each large file holds two ranges in memory.
+  ClientPool(client, std::cmp_less(large_count, kConnectionCount) ? kSmallFileConnectionCount
+                                                                  : kConnectionCount)
       .run_jobs(paths.size(), [&](Client& worker, std::size_t index) {
         downloader.download_entry(worker, (*entries)[index], paths[index]);
       });
