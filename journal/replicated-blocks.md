@@ -51,7 +51,8 @@ That is 1.46 times 0.2.1, and the target is 2. What remains is flat: the store h
 
 - **mimalloc for objects up to 4 KiB** gains 21%. glibc's malloc had a quarter of the thread, mostly in its bins. Earlier attempts replaced `malloc` as a whole: jemalloc hung
   under libfaketime and raised the agent's peak, and mimalloc paid 7% in page faults for buffers. Now only `operator new` of a server with 1 GiB or more uses it,
-  from a region that is never returned. The library is loaded with `dlopen`, because linking it replaces `malloc`. Its memory with 200,000 connections was not measured.
+  from a region that is never returned. The library is loaded with `dlopen`, because linking it replaces `malloc`. It costs memory, mostly each thread's huge pages: an idle server has 146 MB resident
+  instead of 101, 50 overloading trucks raise the peak to 339 instead of 256, and 10,000 idle connections take 8.9 kB each instead of 8.0 (one run each; 200,000 were not tried).
   glibc's `tcache_count=4000` and `mxfast=0` showed no gain in one noisy run each.
 - **Digests of recent changes** gain 8%, and take 40% off the peer threads. Anti-entropy scanned every table with a newer entry, and decoded and encoded each changed record
   twice for each peer. A periodic pass now gets 64-bit digests from a list in memory, and asks for the records that it lacks. Every doubt falls back to the scan: a cursor older than the list, another
