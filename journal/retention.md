@@ -36,6 +36,10 @@ A purge lists two prefixes that are nearly always empty, and deletes two keys wi
 listings with one page, and deletes the keys that have one version with one request. Anything unusual takes the old path. So does every file over 5 MiB, since
 only a listing per key finds unfinished multipart uploads on MinIO; and so does a bucket with Object Lock. Removals use at most 128 connections.
 
+The target of 3,000 is missed with an archive. The first truck has a third of the files, and its pages ran one after the other. Four pages now overlap; that change, and a
+bucket without versioning, are not measured on an idle machine. The profile has no single cause: each version costs five commits on three replicas, and allocation
+takes a quarter of the servers' time. A commit per batch would be the next step.
+
 `erase` still sends one request per version, and now pays for three commits and five reads where it had one of each: 1,542 to 1,818 files/s without an archive,
 where 0.2.1 had 3,800 to 4,200 on another machine, and 274 to 295 with MinIO. A request that removes a page would recover that.
 
