@@ -44,6 +44,15 @@ its cursors may come from another server's checkpoint, and cover entries that on
 | System test | A dropped record looked like one that a previous process might still be writing. Its later tombstone was purged repeatedly for five minutes |
 | System test | For a forgotten version, a listing returned only the anonymous tombstone. An old disk's export record was then never marked as deleted, and its name returned to a manifest in each pass |
 
+An independent test found three more:
+
+- **A forgotten name started its ordinals again**, so a webhook's consumer kept the deleted version as the latest. The root's highest removed ordinal as a floor
+  would put every name into an agent's epoch, with its 16,383 steps. An anonymous entry now has the highest ordinal for 24 bits of the name's hash.
+- **A move kept an erased object** if the copy outlasted the name. I had noted that as a limit, but the copy of a large archive takes longer than 14 days.
+  Hashes of the deleted keys stay, and `verify` compares the truck's listing with them.
+- **The second copy of a move replaced a root** with one of the same number that the former archive had and nobody had committed. The first root at a
+  new location now skips to the next multiple of 2^32. `models/root.m` has one archive, and does not check this.
+
 ## Waste in the scrub
 
 It purged every tombstone in every pass (116 LISTs a second per server in the study), and read a manifest once for each of its entries. It now purges the
@@ -82,4 +91,4 @@ in S3 its first run would take longer. With 100,000 real files and a stub of S3,
 - Retention rereads every block that has an old entry which no rule deletes.
 - A first replica that is down writes no checkpoint, so no manifest is deleted until it returns or is replaced.
 - Without eviction nothing leaves the index, and erased names stay.
-- Once a name is forgotten, `archive verify` cannot repeat its removal in a copy of the archive that is older than that, 7 to 14 days.
+- The 24 bits of a forgotten name's hash are evidence for a guessed name, strong where a truck has had few names.

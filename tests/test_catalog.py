@@ -43,6 +43,10 @@ def fail_requests(stub, part=""):
         make_error(503, "SlowDown") if part in request.key else None)
 
 
+def decompress_segment(content):
+    return subprocess.run(["zstd", "-dc"], input=content, check=True, capture_output=True).stdout
+
+
 def restart_servers(tier):
     tier.kill()
     tier.start()
@@ -97,6 +101,50 @@ def test_a_file_is_sent_again_removed_and_saved_again(testbed, server_count):
     # A late DELETE could still reach that key.
     assert removed_key not in stub.list_keys()
     assert sorted(upload["generation"] for upload in list_uploads(tier.servers[0])) == [1, 2]
+
+
+def test_a_forgotten_name_keeps_its_order_and_its_removal(testbed):
+    stub, tier = start_tier(testbed, 1)
+    server = tier.servers[0]
+    kept_files = export_files(tier, {"kept": 10}, seed=9)
+    kept_keys = stub.list_keys()
+    for seed in range(3):
+        export_files(tier, {"report": 10}, seed)
+    highest_sequence = max(upload["completion_sequence"] for upload in list_uploads(server))
+    objects = {key: stub.objects[key] for key in stub.list_keys()}
+    result = server.run_admin("erase", "--truck", "truck-1", "--prefix", "report", "--yes")
+    assert result.returncode == 0, result.stderr
+    wait_for_segments(tier, stub, 1)
+    wait_until(lambda: not any(b"report" in decompress_segment(stored.content)
+                               for key, stored in dict(stub.objects).items()
+                               if "/segments/" in key), "the end of the name")
+    stub.objects.update(objects)  # As an outdated copy of the archive has them.
+    assert server.run_admin("archive verify").returncode == 0
+    assert stub.list_keys() == kept_keys
+    check_downloads(server, kept_files)
+    export_files(tier, {"report": 10}, seed=5)
+    assert list_uploads(server)[-1]["completion_sequence"] > highest_sequence
+
+
+def test_a_root_after_a_move_has_a_key_that_the_former_archive_cannot_have(testbed):
+    stub, tier = start_tier(testbed, 1)
+    files = export_files(tier, {"first": 1000})
+    wait_for_segments(tier, stub, 1)
+    copy = S3Stub(testbed)
+    copy.objects.update(dict(stub.objects))
+    # The former archive gets a further root, which the moved disk does not know.
+    with use_other_hosts(testbed, tier):
+        export_files(tier, {"other": 1000}, seed=1)
+        wait_for_segments(tier, stub, 2)
+    former_roots = set(list_keys(stub, "/roots/")) - set(list_keys(copy, "/roots/"))
+    tier.restart_with_config(make_config(copy, SETTINGS))
+    wait_until(lambda: tier.servers[0].run_admin("archive move").returncode == 0, "the move")
+    files |= export_files(tier, {"later": 1000}, seed=2)
+    wait_for_segments(tier, copy, 2)
+    assert former_roots and not former_roots & set(list_keys(copy, "/roots/"))
+    copy.objects.update({key: stub.objects[key] for key in list_keys(stub, "/catalog/")})
+    restart_servers(tier)
+    check_downloads(tier.servers[0], files)
 
 
 @each_server_count
@@ -220,8 +268,7 @@ def test_erasure_forgets_the_name_and_the_hash(testbed, server_count):
                 except (FileNotFoundError, IsADirectoryError):
                     continue
                 if file.parent.name == "segments":
-                    content = subprocess.run(["zstd", "-dc"], input=content, check=True,
-                                             capture_output=True).stdout
+                    content = decompress_segment(content)
                 traces += [file for pattern in patterns if pattern in content]
         return traces
 

@@ -17,8 +17,8 @@
   miss the other versions in them.
 - A server must recognize the name when an old disk presents it, so whoever has the disk could still confirm a guessed name.
 
-**Fix.** Checkpoints delete whole manifests, and a tombstone in the [catalog](../catalog-segments.md) loses its name after at most 14 days. Its hash
-includes the upload id, so it confirms no name by itself. Without eviction there is no catalog, and the names still stay.
+**Fix.** Checkpoints delete whole manifests, and a tombstone in the [catalog](../catalog-segments.md) loses its name after at most 14 days. Hashes
+of it stay, among them 24 bits of the name's own. Without eviction there is no catalog, and the names still stay.
 
 **Test.** `test_erasure_forgets_the_name_and_the_hash`. It replaces a script that looked directly after `erase`, and so demanded more than the 30 days
 of the design; it waits with a `catalog_delay` of 0, and also searches the decompressed segments.

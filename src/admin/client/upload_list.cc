@@ -218,7 +218,7 @@ Expected<> write_new_completions(Client& client, ListRequest request,
   std::set<std::string> selection;
   for (const auto& [name, value] : to_parameters(request)) {
     if (name != "limit" && name != "completed_since" && !value.empty())
-      selection.insert(name + "=" + value);
+      selection.insert(fmt::format("{}={}", name, value));
   }
   Expected<CompletionCursor> cursor =
       CompletionCursor::load(cursor_path, fmt::to_string(fmt::join(selection, " ")));

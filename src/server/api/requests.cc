@@ -205,7 +205,8 @@ QueryParameters to_parameters(const ListRequest& request) {
   const catalog::ListQuery& query = request.query;
   QueryParameters parameters{{"prefix", query.name_prefix}, {"limit", std::to_string(query.limit)}};
   if (query.truck) parameters.emplace("truck", *query.truck);
-  for (const auto& [key, value] : query.selector) parameters.emplace("label", key + "=" + value);
+  for (const auto& [key, value] : query.selector)
+    parameters.emplace("label", fmt::format("{}={}", key, value));
   if (query.includes_hidden) parameters.emplace("hidden", "true");
   if (query.after) parameters.emplace("cursor", format_cursor(*query.after));
   for (const auto& [name, time] : {std::pair("since", request.since),

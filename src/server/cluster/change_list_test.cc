@@ -14,7 +14,7 @@ catalog::ListPage list_changes(TestCluster& cluster, std::size_t entry,
                                std::map<ServerId, catalog::ChangePosition>& positions) {
   catalog::ListQuery query{.changed_since = std::vector<catalog::ChangePosition>()};
   for (const auto& [server, position] : positions) query.changed_since->push_back(position);
-  const catalog::ListPage page =
+  catalog::ListPage page =
       cluster
           .wait_for_result<catalog::ListPage>([&](auto callback) {
             cluster.get_node(entry).get_catalog().list_uploads(query, callback);

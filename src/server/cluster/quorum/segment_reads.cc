@@ -31,7 +31,7 @@ class SegmentRead final : public Operation {
     start_timer(is_upload ? kUploadSegmentTimeout : kQuerySegmentTimeout);
     start_read(
         context_.defer_callback([&context = context_, id = get_id()](Expected<Value> result) {
-          if (auto* operation = context.find_operation<SegmentRead>(id))
+          if (auto* operation = context.template find_operation<SegmentRead>(id))
             operation->end_read(std::move(result));
         }));
   }

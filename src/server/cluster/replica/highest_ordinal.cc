@@ -1,10 +1,24 @@
 #include "server/cluster/replica/highest_ordinal.h"
 
+#include "server/catalog/markers.h"
 #include "server/cluster/quorum/segment_reads.h"
 #include "upload/protocol/report_stamp.h"
 
 namespace haul::cluster {
 namespace {
+
+void read_name_marker(Context& context, const catalog::SegmentQuery& query, upload::Ordinal highest,
+                      const Callback<upload::Ordinal>& callback) {
+  find_cataloged(
+      context, query.root, {catalog::make_name_marker(query.root.truck, query.name.value_or(""))},
+      SegmentReader::kUpload,
+      [highest, bound = query.root.root.highest_ordinal,
+       callback](const Expected<catalog::CatalogedVersions>& found) {
+        if (!found) return callback(std::max(highest, bound));
+        callback(std::max(
+            highest, found->front().value_or(catalog::CatalogedVersion()).state.reserved_ordinal));
+      });
+}
 
 // While the segments cannot be read, the root's highest ordinal stands for theirs.
 void read_segments(Context& context, const catalog::SegmentQuery& query, upload::Ordinal highest,
@@ -16,7 +30,7 @@ void read_segments(Context& context, const catalog::SegmentQuery& query, upload:
         if (!page) return callback(next_query.root.root.highest_ordinal);
         for (const catalog::CatalogedVersion& version : page->versions)
           highest = std::max(highest, version.state.get_highest_ordinal());
-        if (!page->is_truncated) return callback(highest);
+        if (!page->is_truncated) return read_name_marker(context, next_query, highest, callback);
         next_query.after = page->versions.back().key;
         read_segments(context, next_query, highest, callback);
       });

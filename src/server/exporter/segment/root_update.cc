@@ -9,6 +9,7 @@
 #include <spdlog/spdlog.h>
 
 #include "base/tagged_codec.h"
+#include "server/catalog/markers.h"
 #include "server/exporter/core/concurrent_steps.h"
 #include "server/exporter/core/operation.h"
 #include "server/exporter/object/object_write.h"
@@ -22,12 +23,25 @@ using RootPointer = SegmentCache::Pointer<RootObject>;
 
 constexpr std::size_t kMaxDeletionCount = 8;
 
+// The former archive may have an uncommitted successor of the previous root, which a later copy
+// brings here. After a move the number therefore skips to the next multiple of 2^32.
+std::uint64_t select_root_number(const Context& context, std::uint64_t previous_number,
+                                 catalog::LocationHash previous_location) {
+  constexpr int kMoveShift = 32;
+  if (previous_location == context.archive.get_location()) return previous_number + 1;
+  const std::uint64_t move_count = previous_number == 0
+                                       ? context.coordinator.get_archive_register().generation
+                                       : (previous_number >> kMoveShift) + 1;
+  return (move_count << kMoveShift) + 1;
+}
+
 // It is read back, since the condition also fails after an earlier try of the same request.
 void create_root(Context& context, SegmentCache& cache, RootObject root,
                  const Callback<storage::CatalogRoot>& callback) {
   if (const Expected<> writable = context.archive.check_writable(); !writable)
     return callback(make_unexpected(writable.error()));
   root.update_summary();
+  root.location = context.archive.get_location();
   const auto read_root = [&cache, truck = root.truck, number = root.summary.number,
                           callback](const Expected<WriteResult>& result) {
     if (!result) return callback(make_unexpected(result.error()));
@@ -70,7 +84,7 @@ class RootUpdate final : public Operation<storage::CatalogRoot> {
   void locate_versions(RootPointer base) {
     base_ = std::move(base);
     root_ = {base_->truck, base_->summary, base_->time_ms + Duration(change_.base.age_ns) / 1ms};
-    ++root_.summary.number;
+    root_.summary.number = select_root_number(context_, base_->summary.number, base_->location);
     std::vector<upload::VersionKey> keys;
     for (const CatalogedVersion& version : change_.versions) {
       keys.push_back(version.key);
@@ -160,6 +174,9 @@ class RootUpdate final : public Operation<storage::CatalogRoot> {
     std::erase_if(entries, [this](const SegmentEntry& entry) {
       if (!is_forgettable(entry) || !is_older(entry.write_time_ms, change_.forget_delay / 2))
         return false;
+      anonymous_entries_.push_back(
+          {make_anonymous_key(catalog::make_name_marker(root_.truck, entry.key.name)),
+           {.reserved_ordinal = entry.state.get_highest_ordinal()}});
       if (!storage::is_reservation_key(entry.key)) add_anonymous_entries(entry);
       return true;
     });
@@ -174,6 +191,9 @@ class RootUpdate final : public Operation<storage::CatalogRoot> {
                                    .purged_attempt = state.purged_attempt,
                                    .removal_intent = state.removal_intent,
                                    .notified_removal = state.notified_removal}});
+    for (const storage::ExportRecord& object : state.exports)
+      anonymous_entries_.push_back(
+          {make_anonymous_key(catalog::make_object_marker(root_.truck, object.key))});
     if (state.seal)
       anonymous_entries_.push_back(
           {make_anonymous_key(catalog::make_content_marker(entry.key, state.seal->sha256))});
@@ -244,17 +264,18 @@ class RootRepair final : public Operation<storage::CatalogRoot> {
         root_{std::move(base.truck), std::move(base.root)} {}
 
   void start() {
-    cache_.find_latest_root(root_.truck, bind_success_step([this](std::uint64_t number) {
-                              root_.summary.number = std::max(root_.summary.number, number) + 1;
-                              cache_.load_root(
-                                  root_.truck, number,
-                                  bind_step([this](const Expected<RootPointer>& latest) {
-                                    if (!latest && !is_object_lost(latest.error()))
-                                      return finish(make_unexpected(latest.error()));
-                                    if (latest) adopt_root(**latest);
-                                    check_segment();
-                                  }));
-                            }));
+    cache_.find_latest_root(
+        root_.truck, bind_success_step([this](std::uint64_t number) {
+          root_.summary.number = select_root_number(
+              context_, std::max(root_.summary.number, number), /*previous_location=*/0);
+          cache_.load_root(root_.truck, number,
+                           bind_step([this](const Expected<RootPointer>& latest) {
+                             if (!latest && !is_object_lost(latest.error()))
+                               return finish(make_unexpected(latest.error()));
+                             if (latest) adopt_root(**latest);
+                             check_segment();
+                           }));
+        }));
   }
 
  private:

@@ -93,10 +93,11 @@ struct RootObject {
   storage::CatalogRoot summary;
   std::int64_t time_ms = 0;
   std::vector<SegmentReference> segments;
+  std::uint64_t location = 0;  // The catalog::LocationHash of the archive that it was written to.
 
   // Sets the fields of `summary` that derive from `segments`.
   void update_summary();
-  HAUL_FIELDS(truck, summary, time_ms, segments)
+  HAUL_FIELDS(truck, summary, time_ms, segments, location)
 };
 
 struct EncodedSegment {

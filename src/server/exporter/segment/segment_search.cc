@@ -298,7 +298,7 @@ void find_segment_entries(SegmentCache& cache, storage::AgedRoot root, std::vect
   start_operation<SegmentLookup>(cache, std::move(root), std::move(keys), std::move(callback));
 }
 
-void locate_segment_entries(SegmentCache& cache, std::shared_ptr<const RootObject> root,
+void locate_segment_entries(SegmentCache& cache, const std::shared_ptr<const RootObject>& root,
                             std::vector<VersionKey> keys,
                             Callback<std::vector<std::optional<std::size_t>>> callback) {
   const auto indexes = std::make_shared<std::vector<std::optional<std::size_t>>>(keys.size());

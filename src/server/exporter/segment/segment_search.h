@@ -21,7 +21,7 @@ void find_segment_entries(SegmentCache& cache, storage::AgedRoot root,
                           Callback<catalog::CatalogedVersions> callback);
 
 // For each of the ascending `keys`, the index of the segment of `root` that has it by name.
-void locate_segment_entries(SegmentCache& cache, std::shared_ptr<const RootObject> root,
+void locate_segment_entries(SegmentCache& cache, const std::shared_ptr<const RootObject>& root,
                             std::vector<upload::VersionKey> keys,
                             Callback<std::vector<std::optional<std::size_t>>> callback);
 

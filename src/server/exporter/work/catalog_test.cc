@@ -183,6 +183,7 @@ TEST_F(CatalogTest, NoManifestIsDeletedUnderAMapThatMayBeOld) {
 TEST_F(CatalogTest, TheScrubReadsAManifestOnceAndRepeatsAPurgeOnce) {
   coordinator_->is_checked = false;  // No checkpoint is written.
   std::vector<TestFile> files;
+  files.reserve(50);
   for (int index = 0; index < 50; ++index)
     files.push_back(save_file(make_test_file(std::to_string(index), 10)));
   run_for(10min);
@@ -200,6 +201,7 @@ TEST_F(CatalogTest, TheScrubReadsAManifestOnceAndRepeatsAPurgeOnce) {
 
 TEST_F(CatalogTest, TheScrubChecksOnlyTheObjectsThatAListingDoesNotConfirm) {
   std::vector<TestFile> files;
+  files.reserve(300);
   for (int index = 0; index < 300; ++index)
     files.push_back(save_file(make_test_file(std::to_string(index), 10)));
   run_for(10min);

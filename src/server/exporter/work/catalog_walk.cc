@@ -11,6 +11,7 @@
 #include "server/exporter/segment/root_update.h"
 #include "server/exporter/segment/segment_search.h"
 #include "server/exporter/work/checkpoint_pass.h"
+#include "server/exporter/work/forgotten_objects.h"
 
 namespace haul::exporter {
 namespace {
@@ -93,7 +94,7 @@ void report_segments(const CatalogParts& parts, const storage::AgedRoot& root,
       parts.context, parts.segments, root, [=](const Expected<storage::CatalogRoot>& repaired) {
         if (!repaired) return callback(make_unexpected(repaired.error()));
         commit_root(parts.context, root.truck, *repaired, [=](const Expected<>& committed) {
-          callback(committed.map([&] { return report; }));
+          callback(committed.map([&] { return VerificationResult(report); }));
         });
       });
 }
@@ -159,7 +160,9 @@ void verify_segments(const CatalogParts& parts, const storage::AgedRoot& root,
                                         end_step(get_outcome(entries));
                                       });
         };
-        run_steps((*object)->segments.size(), 1, read_segment, report_result);
+        run_steps((*object)->segments.size(), 1, read_segment, [=](const Expected<>& result) {
+          result ? delete_forgotten_objects(parts, current, report_result) : report_result(result);
+        });
       });
 }
 

@@ -64,7 +64,7 @@ void CheckpointPass::process(TimePoint now) {
 }
 
 void CheckpointPass::start_pass() {
-  pass_.emplace();
+  pass_ = Pass();
   if (!may_change_catalog(context_)) {
     return context_.store.find_next_catalog_root("") ? pass_index() : finish_pass({});
   }

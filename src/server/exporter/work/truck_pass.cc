@@ -23,8 +23,7 @@ constexpr std::size_t kMaxStoreCallCount = 512;
 constexpr std::size_t kMaxArchiveCallCount = 64;
 // The first may only find a later root, and another server may write the next.
 constexpr int kMaxUpdateCount = 3;
-// These two keep an erased name for under 30 days, whatever `catalog_delay` is. Until it is
-// forgotten, `archive verify` repeats its removal in an outdated copy of the archive.
+// These two keep an erased name for under 30 days, whatever `catalog_delay` is.
 constexpr Duration kMaxTombstoneDelay = 24h;
 constexpr int kForgetDelayFactor = 14;
 
