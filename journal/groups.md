@@ -36,3 +36,11 @@ limit of open requests stops no other, and cancellation and the console needed n
 
 The agent derives `blocked_by` from its own status, and the server adds `offline`. Only the lasting causes send a report at once: `no_link`, `server` and `file_error` change with each
 attempt, and would spend a metered link's budget.
+
+## Scale
+
+Every write rewrites the files of the buckets that it touches, so 200 trucks cost as much as 3,000: labelling 120,000 trucks took 0.6 s for each batch of 200, and 65 s in all with batches
+of 1,200. One such batch then missed the peers' timeout of 2 s on a busy disk, so the client quarters its batch after a temporary failure.
+
+Documents were refused at 96,000 trucks only by their limit, which is now 2 GiB. With three of 700 bytes for each of 250,000 trucks, a server takes 1.4 GB, an order 0.2 s, and an empty
+server 91 s to catch up. Each change then rewrites a file of 2 MB; that was not measured under a fleet's rate of request progress.
