@@ -1,7 +1,7 @@
 # Models for uploads with two replicas down
 
-**The product implements none of this yet.** The entry records the rules that `models/early_commit.m`, `epoch_range.m` and `voters.m`
-require. Capitals name a model's constant; `./check.sh --trace MODEL NAME=false` prints the counterexample, with the bounds of its line in `checks.txt`.
+The entry records the rules that `models/early_commit.m`, `epoch_range.m` and the first `voters.m` required. [early-commits.md](early-commits.md) and
+[voters.md](voters.md) have what was built; `voters.m` now has the rules of the latter. Capitals name a model's constant; `./check.sh --trace MODEL NAME=false` prints the counterexample, with the bounds of its line in `checks.txt`.
 
 ## Problem
 

@@ -105,8 +105,9 @@ void list_earlier_sets(const Handoffs& handoffs, std::uint64_t epoch, PartitionI
 }
 
 // The removal of a server makes no other one lose its vote.
-Membership make_membership(Zones zones, const std::set<ServerId>& lost_servers) {
+Membership make_membership(const Zones& all_zones, const std::set<ServerId>& lost_servers) {
   Membership membership;
+  Zones zones = all_zones;
   for (auto& [zone, servers] : zones) {
     membership.lost_count +=
         std::erase_if(servers, [&](ServerId server) { return lost_servers.contains(server); });

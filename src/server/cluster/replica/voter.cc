@@ -151,7 +151,7 @@ void Voter::finish_recovery() {
   causes_ = {};
 }
 
-void Voter::merge_grants(const std::vector<TruckEpoch>& grants, Callback<> callback) {
+void Voter::merge_grants(const std::vector<TruckEpoch>& grants, const Callback<>& callback) {
   std::vector<const TruckEpoch*> unstored_grants;
   for (const TruckEpoch& grant : grants) {
     const Buffer stored = context_.store.get_metadata(std::string(kKeyPrefix) + grant.truck);
@@ -191,7 +191,7 @@ void Voter::handle_request(const Requester& requester, const VoteRequest& reques
   if (context_.store.is_disk_full()) {
     return send_vote(make_error(ErrorCause::kNoSpace, "its disk is full"));
   }
-  merge_grants({{request.truck, request.epoch}}, std::move(send_vote));
+  merge_grants({{request.truck, request.epoch}}, send_vote);
 }
 
 void Voter::handle_request(const Requester& requester, const EpochsRequest& request) {

@@ -34,7 +34,7 @@ class Voter {
 
   void finish_recovery();
   // `callback` runs once the highest of `grants` and the known ones are durable.
-  void merge_grants(const std::vector<TruckEpoch>& grants, Callback<> callback);
+  void merge_grants(const std::vector<TruckEpoch>& grants, const Callback<>& callback);
 
   Context& context_;
   const CatchUpState& catch_up_state_;
