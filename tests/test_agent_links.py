@@ -313,7 +313,7 @@ def test_paused_agent_reports_its_backlog_and_uses_no_metered_link_beside_wifi(t
     assert agent.run_control("pause")["links"][0] == {
         "name": "modem", "state": "idle", "metered": True, "month_bytes": 0, "monthly_quota": None,
         "kind": "", "cause": "", "limit": "idle", "bytes_per_second": 0, "rtt_ms": 0, "loss": 0,
-        "repeated_bytes": 0}
+        "repeated_bytes": 0, "previous_month_bytes": 0}
     agent.process.stop()
     agent.add_file("second", 1234)
     agent.start()
