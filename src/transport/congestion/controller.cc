@@ -8,7 +8,6 @@
 #include "transport/congestion/bbr.h"
 #include "transport/congestion/cubic.h"
 #include "transport/congestion/linked_increase.h"
-#include "transport/congestion/model_based.h"
 
 namespace haul::congestion {
 namespace {
@@ -49,7 +48,6 @@ class BbrGroup final : public Group {
 
 constexpr std::array kAlgorithms = {
     Algorithm{"adaptive", [](RandomSource& /*random*/) { return create_adaptive_group(); }},
-    Algorithm{"model", [](RandomSource& /*random*/) { return create_model_based_group(); }},
     Algorithm{"lia", create_linked_group<IncreaseRule::kLia>},
     Algorithm{"olia", create_linked_group<IncreaseRule::kOlia>},
     Algorithm{"balia", create_linked_group<IncreaseRule::kBalia>},
