@@ -35,6 +35,8 @@ Median seconds of three seeds.
 `haul simulate` now models all three, and a workload's `host_pauses`. Wake-up latency and processor time are still absent.
 `haul stress` and the scripted cases keep the hosts that react at once: they check promises, and not rates.
 
+The fix of the controller is in [expiring-verdicts.md](expiring-verdicts.md).
+
 ## New families
 
 `benchmarks/depot_workloads.py` draws arrivals, crowded Wi-Fi, docks and pausing hosts. Other trucks on Wi-Fi take airtime, and have their

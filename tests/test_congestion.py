@@ -38,7 +38,6 @@ def test_median_road_is_near_its_ideal_time():
         pytest.xfail(f"median={median:.3f} exceeds the target {ROAD_MEDIAN_TARGET}")
 
 
-@pytest.mark.xfail(reason="journal/simulated-hosts.md: a short queue passes for a policer")
 def test_default_is_as_fast_as_bbr_where_the_truck_is_alone():
     ratios = congestion_study.measure_times_over_bbr(SIMULATOR, range(60))
     assert {name: ratio for name, ratio in ratios.items()

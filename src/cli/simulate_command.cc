@@ -39,7 +39,8 @@ Expected<std::vector<simulation::Scenario>> load_scenarios(const SimulateOptions
     scenarios.push_back({.workload = std::move(*workload),
                          .file_count = options.file_count,
                          .congestion_control = options.congestion_control,
-                         .receive_buffer_size = options.receive_buffer.value});
+                         .receive_buffer_size = options.receive_buffer.value,
+                         .models_host_timing = true});
   }
   return scenarios;
 }

@@ -171,6 +171,20 @@ TEST_F(CongestionTest, SendsLessThanTwoSegmentsPerRoundTripToAThrottledSim) {
   EXPECT_LT(result_.paths[0].transport.retransmitted_bytes, 750'000U);
 }
 
+// The queue holds 13 packets, which is 0.7 ms at the highest rate.
+TEST_F(CongestionTest, FillsWifiWhoseRateRisesSixtyfold) {
+  scenario_.models_host_timing = true;
+  scenario_.workload.upload_bytes = 100'000'000;
+  scenario_.workload.paths = {{.name = "wifi",
+                               .uplink = {.rate_mbit = 4,
+                                          .rate_steps = {{1s, 25}, {2500ms, 90}, {4s, 240}},
+                                          .max_delay = 40ms},
+                               .rtt = 14ms,
+                               .jitter = 1ms}};
+  EXPECT_LT(measure_time_over_ideal(), 1.15);
+  EXPECT_EQ(result_.client_transport_counters[mptcp::Counter::kMtuReductions], 0U);
+}
+
 TEST_F(CongestionTest, FillsAVerySlowLink) {
   scenario_.workload.upload_bytes = 200'000;
   scenario_.workload.paths = {

@@ -47,8 +47,6 @@ struct Scenario {
   mptcp::JoinPolicy join_policy;
   // The hosts have the timers, receive ring and turn interval of the real programs, and the
   // workload's pauses. Otherwise they react to each packet at once, which needs fewer events.
-  // Off until the default controller passes tests/test_congestion.py with it, since it reveals
-  // that controller's faults; see journal/simulated-hosts.md.
   bool models_host_timing = false;
   // Checks each commit against the synced state of the disk (P4), which is slow for large files.
   bool checks_every_commit = false;

@@ -56,6 +56,9 @@ class SubflowController final : public Controller {
     return static_cast<std::uint64_t>(
         std::min(link_.controller.get_max_ack_size(), static_cast<double>(get_window()) / 2));
   }
+  [[nodiscard]] double get_max_burst_size() const override {
+    return link_.controller.get_max_burst_size();
+  }
   [[nodiscard]] std::uint64_t get_outage_allowance() const override {
     return static_cast<std::uint64_t>(link_.controller.get_outage_allowance() * compute_share());
   }

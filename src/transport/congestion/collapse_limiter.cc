@@ -10,7 +10,6 @@ namespace {
 constexpr double kMaxCollapsedRate = 18'000;
 // The limit ends at this multiple of kMaxCollapsedRate, or once the ACKs exceed it by this factor.
 constexpr double kReleaseFactor = 2;
-constexpr double kMinRate = 4096;  // Of the slowest path that counts as working.
 // The window allows this queueing delay, and an ACK with more is late.
 constexpr double kTargetDelay = 0.15;
 constexpr double kMinSegmentCount = 3;
@@ -39,6 +38,11 @@ void CollapseLimiter::handle_ack(const AckSample& sample) {
                          : to_seconds(sample.now - send_time);
   const bool is_late = rtt > model_.get_base_rtt() + kTargetDelay;
   if (is_active() && !sample.is_duplicate_ack) increase_rate(sample, is_late);
+  // The RTT includes the segment's time on the link, so one early ACK proves a recovery.
+  const double segment_size = std::min(static_cast<double>(sample.acked_bytes), mss_);
+  if (sample.rtt &&
+      segment_size > kReleaseFactor * kMaxCollapsedRate * (rtt - model_.get_min_rtt()))
+    rate_ = kNoLimit;
   if (acked_bytes_ < mss_ / 2) return;
   start_ack_time_ = sample.now;
   handle_interval({std::exchange(acked_bytes_, 0), ack_seconds,

@@ -14,6 +14,8 @@ namespace haul::congestion {
 // leaves the windows intact. Times are in seconds, sizes in bytes and rates in bytes per second.
 class CollapseLimiter {
  public:
+  static constexpr double kMinRate = 4096;  // Of the slowest path that counts as working.
+
   // `model` must outlive this object, and handle each ACK first.
   CollapseLimiter(const PathModel& model, double mss) : model_(model), mss_(mss) {}
 

@@ -1,6 +1,7 @@
 // The interface between a TCP sender and its congestion control.
 #pragma once
 
+#include <cmath>
 #include <cstdint>
 #include <memory>
 #include <optional>
@@ -21,6 +22,7 @@ struct AckSample {
   std::uint32_t mss = 0;
   std::uint64_t acked_bytes = 0;  // Newly acknowledged, cumulatively or by SACK.
   std::uint64_t lost_bytes = 0;   // Newly declared lost, retransmissions included.
+  int new_hole_count = 0;         // Runs of lost original segments that begin in `lost_bytes`.
   std::uint64_t prior_bytes_in_flight = 0;
   std::uint64_t bytes_in_flight = 0;
   TimePoint acked_send_time;  // Of the most recently sent segment in `acked_bytes`.
@@ -61,6 +63,8 @@ class Controller {
   [[nodiscard]] virtual std::uint64_t get_window() const = 0;
   // The sender requests an immediate ACK after this many bytes.
   [[nodiscard]] virtual std::uint64_t get_max_ack_size() const { return get_window() / 2; }
+  // A larger burst, after a late turn of the sender, would overflow the queue.
+  [[nodiscard]] virtual double get_max_burst_size() const { return HUGE_VAL; }
   // Bytes that may be sent beyond the window, at get_bandwidth_estimate(), while the ACKs pause.
   [[nodiscard]] virtual std::uint64_t get_outage_allowance() const { return 0; }
   // The time that one segment takes on a link whose rate has collapsed, which the RTT does not

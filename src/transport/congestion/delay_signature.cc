@@ -6,7 +6,6 @@
 namespace haul::congestion {
 namespace {
 
-constexpr Duration kBinDuration = 80ms;
 constexpr int kMinimumBinCount = 6;
 constexpr double kMinimumDeviation = 0.003;
 // The deviation of the RTTs' difference over that of the RTTs.

@@ -14,6 +14,8 @@ namespace haul::congestion {
 // This decides in under a second; the statistics of RFC 8382 need 21 s.
 class DelaySignature {
  public:
+  static constexpr Duration kBinDuration = 80ms;
+
   struct Comparison {
     bool shares_queue = false;
     double max_rtt_difference = 0;  // An upper bound on this link's RTT minus the other's.

@@ -11,11 +11,10 @@ constexpr double kMinInitialSegmentCount = 32;  // At most 2.5 times as many.
 
 // The target delay is this fraction of the peak delay, which is less than other flows leave in the
 // queue after a back-off. It lies between 1 and kMaxTargetFactor times a nominal delay, which is a
-// fraction of the base RTT plus seconds. It also covers the largest jitter, which looks like a
+// fraction of the base RTT plus a constant. It also covers the largest jitter, which looks like a
 // queue at a high rate. It may be shorter once the queue has overflowed.
 constexpr double kPeakDelayFraction = 0.25;
 constexpr double kNominalRttFraction = 0.1;
-constexpr double kNominalDelay = 0.01;
 constexpr double kMaxTargetFactor = 3;
 constexpr double kTargetJitterFactor = 1.5;
 
@@ -37,9 +36,14 @@ DelayWindow::DelayWindow(const PathModel& model, double mss)
 
 void DelayWindow::handle_round(const Round& round) {
   const double base_rtt = model_.get_base_rtt();
-  if (round.is_overflow()) max_rate_.reset(0);
-  if (round.is_overflow() ||
-      round.get_mean_rtt() - base_rtt >= get_target_delay() / 2 + model_.get_jitter()) {
+  const bool has_tiny_queue = model_.has_tiny_queue();
+  // A tiny queue overflows all the time, and the loss distorts single rate samples.
+  if (round.is_overflow() && !has_tiny_queue) max_rate_.reset(0);
+  max_aggregation_size_.advance_slot();
+  // Late ACKs can raise the mean above a shortened target.
+  const double rtt = get_aggregation_size() > 0 ? round.min_rtt : round.get_mean_rtt();
+  if (round.is_overflow() || (has_tiny_queue && round.has_heavy_loss()) ||
+      rtt - base_rtt >= get_target_delay() / 2 + model_.get_jitter()) {
     probe_gain_ = 0;
   } else if (probe_gain_ < kMaxProbeGain) {
     probe_gain_ =
@@ -49,17 +53,20 @@ void DelayWindow::handle_round(const Round& round) {
   if (probe_gain_ == 0) max_rate_.advance_slot();
 }
 
-void DelayWindow::handle_ack(TimePoint now) {
+void DelayWindow::handle_ack(const AckSample& sample) {
   // A link that is far slower than the window assumes needs seconds for one round. A stall is no
   // lower rate, so the time without ACKs does not count.
   const bool is_late = model_.get_latest_rtt() > 2 * get_target_rtt();
   const double interval =
-      std::min(to_seconds(now - std::exchange(ack_time_, now)), get_target_delay());
+      std::min(to_seconds(sample.now - std::exchange(ack_time_, sample.now)), get_target_delay());
   late_ack_seconds_ = is_late ? late_ack_seconds_ + interval : 0;
   if (is_late && (max_rate_.get_max() == assumed_rate_ || late_ack_seconds_ > kCollapseSeconds))
     max_rate_.reset(0);
   max_rate_.add_sample(model_.get_rate());
-  if (model_.get_queue_delay() > get_target_delay() + model_.get_jitter() ||
+  max_aggregation_size_.add_sample(aggregation_.measure_excess(
+      sample.now, static_cast<double>(sample.acked_bytes), max_rate_.get_max()));
+  const double aggregation_delay = get_aggregation_size() / std::max(max_rate_.get_max(), 1.0);
+  if (model_.get_queue_delay() > get_target_delay() + model_.get_jitter() + aggregation_delay ||
       model_.is_overflowing())
     probe_gain_ = 0;
 }
@@ -68,14 +75,26 @@ double DelayWindow::get_target_rtt() const {
   return (1 + probe_gain_) * model_.get_base_rtt() + get_target_delay();
 }
 
+double DelayWindow::get_aggregation_size() const {
+  double max_delay = std::max(PathModel::kMaxJitter - get_target_delay(), 0.0);
+  // The window must not fill a queue in which loss counts as contention.
+  if (!model_.has_tiny_queue()) max_delay = std::min(max_delay, get_target_delay());
+  return std::min(max_aggregation_size_.get_max(), max_rate_.get_max() * max_delay);
+}
+
 double DelayWindow::get_max_ack_size() const {
   return model_.has_overflowed()
              ? kPeakDelayFraction * model_.get_peak_queue_delay() * max_rate_.get_max()
              : std::numeric_limits<double>::infinity();
 }
 
+double DelayWindow::get_max_burst_size() const {
+  return model_.has_overflowed() ? (model_.get_full_rtt() - model_.get_base_rtt()) * get_rate()
+                                 : std::numeric_limits<double>::infinity();
+}
+
 double DelayWindow::estimate_random_loss(const AckSample& sample) const {
-  if (probe_gain_ > 0 || model_.get_current_round().is_overflow() ||
+  if (model_.has_tiny_queue() || probe_gain_ > 0 || model_.get_current_round().is_overflow() ||
       model_.get_queue_delay() >= get_target_delay())
     return 0;
   // A longer burst is an outage.
@@ -83,7 +102,8 @@ double DelayWindow::estimate_random_loss(const AckSample& sample) const {
 }
 
 double DelayWindow::get_target_delay() const {
-  const double nominal_delay = kNominalRttFraction * model_.get_base_rtt() + kNominalDelay;
+  const double nominal_delay =
+      kNominalRttFraction * model_.get_base_rtt() + PathModel::kNominalDelay;
   return kTargetJitterFactor * model_.get_jitter() +
          std::clamp(kPeakDelayFraction * model_.get_peak_queue_delay(),
                     model_.has_overflowed() || model_.is_overflowing()

@@ -3,18 +3,18 @@
 #include <algorithm>
 #include <cmath>
 
+#include "transport/congestion/cubic_function.h"
+
 namespace haul::congestion {
 namespace {
 
-constexpr Duration kComparisonInterval = 100ms;
+using Evidence = YieldExperiment::Evidence;
+
 constexpr double kMinSegmentCount = 2;
 constexpr double kHeadroomSegmentCount = 3;  // Added to the delay windows of one queue, in total.
 // Seconds. Larger ACKs come from an overloaded receiver, whose backlog is a queue.
 constexpr double kMaxAckDelay = 0.05;
 constexpr double kPacingGain = 1.06;
-constexpr double kMinPacingRate = 4096;  // Of the slowest path that counts as working.
-// Smooth pacing would evade the losses that the bursts of other flows cause.
-constexpr double kContendedPacingGain = 10;
 // Above this share, the loss window is reduced to the other flows' total.
 constexpr double kMaxShare = 0.7;
 // The first measurements limit the loss window to this fraction of the other flows' total.
@@ -81,10 +81,17 @@ double LinkController::get_unlimited_pacing_rate() const {
     // The loss window probes above that rate.
     return std::max(
         (is_contended() ? 0 : delay_rate) + loss_window_.get_window() / model_.get_rtt(),
-        kMinPacingRate);
+        CollapseLimiter::kMinRate);
   }
-  const bool sends_bursts = is_contended() && !contention_.is_unconfirmed();
-  return (sends_bursts ? kContendedPacingGain : kPacingGain) * window / model_.get_base_rtt();
+  if (yield_experiment_.is_reclaiming())
+    return std::max(yield_experiment_.get_reclaimed_rate(), CollapseLimiter::kMinRate);
+  // After a stall, flows without pacing would take the queue that has become free.
+  if (contention_.is_minority() && model_.may_stall())
+    return window / std::min(PathModel::kNominalDelay, model_.get_base_rtt());
+  // The window then exceeds what the queue holds, so only pacing limits the loss.
+  if (delay_window_.get_aggregation_size() > 0 && !is_competing())
+    return kPacingGain * (1 + delay_window_.get_probe_gain()) * delay_window_.get_rate();
+  return kPacingGain * window / model_.get_base_rtt();
 }
 
 double LinkController::select_window(double delay_window) const {
@@ -104,7 +111,7 @@ double LinkController::get_outage_allowance() const {
 }
 
 void LinkController::compare_signatures() {
-  next_comparison_time_ = ack_time_ + kComparisonInterval;
+  next_comparison_time_ = ack_time_ + DelaySignature::kBinDuration;
   for (const LinkController* link : links_) {
     if (link == this) continue;
     sharing_.record_comparison(link->interface_id_, link->model_.get_min_rtt(),
@@ -114,7 +121,7 @@ void LinkController::compare_signatures() {
 }
 
 bool LinkController::is_active(TimePoint now) const {
-  return now - ack_time_ <= from_seconds(2 * model_.get_rtt()) + kComparisonInterval;
+  return now - ack_time_ <= from_seconds(2 * model_.get_rtt()) + DelaySignature::kBinDuration;
 }
 
 // Without a verdict, two links are coupled if both compete with other flows.
@@ -136,14 +143,15 @@ bool LinkController::has_neighbor(Predicate predicate) const {
   });
 }
 
-// Whether the standing queue of a contended neighbor explains the RTT of `round`. Never true for a
-// contended link, since two of them would hide a common route change from each other.
-bool LinkController::is_in_contended_queue(const Round& round) const {
-  if (is_contended() || round.get_mean_rtt() >= model_.get_full_rtt()) return false;
+// Whether the queue of a contended neighbor explains this link's RTT. A link that has joined a full
+// queue overestimates its base RTT, so a similar RTT also counts. Never true for a contended link,
+// since two of them would confirm each other.
+bool LinkController::is_in_contended_queue() const {
   const double queue_delay = model_.get_queue_delay();
-  return has_neighbor([queue_delay](const LinkController& link) {
-    return link.is_contended() &&
-           std::abs(link.model_.get_queue_delay() - queue_delay) < queue_delay / 2;
+  return !is_contended() && has_neighbor([&](const LinkController& link) {
+    const double difference = std::min(std::abs(link.model_.get_queue_delay() - queue_delay),
+                                       std::abs(link.model_.get_rtt() - model_.get_rtt()));
+    return link.is_contended() && difference < queue_delay / 2;
   });
 }
 
@@ -153,8 +161,9 @@ void LinkController::update_model(AckSample sample) {
   if (delay_window_.get_probe_gain() > 0) contention_.handle_probe();
   if (const auto round = model_.handle_ack(sample, delay_window_.estimate_random_loss(sample))) {
     delay_window_.handle_round(*round);
-    if (route_change_detector_.handle_round(*round, model_, delay_window_.get_target_rtt()) &&
-        !is_in_contended_queue(*round)) {
+    if (route_change_detector_.handle_round(*round, model_, delay_window_.get_target_rtt(),
+                                            delay_window_.get_rate()) &&
+        (round->get_mean_rtt() >= model_.get_full_rtt() || !is_in_contended_queue())) {
       model_.handle_route_change(round->get_mean_rtt());
       sharing_ = {};
     }
@@ -162,16 +171,55 @@ void LinkController::update_model(AckSample sample) {
       for (LinkController* link : coupled_links_)
         link->loss_window_.handle_missed_overflow(ack_time_);
     }
-    contention_.set_neighbor_policed(has_neighbor(
-        [this](const LinkController& link) { return link.contention_.has_policer(ack_time_); }));
-    if (contention_.handle_round(sample.now, *round)) start_contention();
+    run_yield_experiment(*round);
+    if (contention_.handle_round(sample.now, *round, is_in_contended_queue())) start_contention();
   }
-  delay_window_.handle_ack(sample.now);
+  delay_window_.handle_ack(sample);
   if (model_.get_rtt() < delay_window_.get_target_rtt()) contention_.handle_drained_queue();
-  if (is_contended()) delay_window_.stop_probe();
+  if (is_contended() || yield_experiment_.is_reclaiming()) delay_window_.stop_probe();
+}
+
+void LinkController::run_yield_experiment(const Round& round) {
+  // A policer leaves no delay signature, so a similar RTT must stand for it.
+  auto neighbor_evidence = Evidence::kNone;
+  for (const Evidence evidence : {Evidence::kSuspected, Evidence::kConfirmed}) {
+    const bool is_found = has_neighbor([&](const LinkController& link) {
+      return link.yield_experiment_.get_evidence() == evidence &&
+             std::abs(link.model_.get_rtt() - model_.get_rtt()) < model_.get_rtt() / 2;
+    });
+    if (is_found) neighbor_evidence = evidence;
+  }
+  const double rate = delay_window_.get_rate();
+  if (yield_experiment_.handle_round(ack_time_, round, rate, neighbor_evidence))
+    adopt_flight_size(CubicFunction::kDecreaseFactor * compute_adopted_fraction() * rate);
+  for (const LinkController* link : links_) yield_experiment_.align_with(link->yield_experiment_);
+  if (yield_experiment_.is_reclaiming())
+    delay_window_.set_rate(yield_experiment_.get_reclaimed_rate());
 }
 
 void LinkController::start_contention() {
+  // The flight is then what the delay window took from that neighbor and its competitors.
+  const bool has_contended_neighbor =
+      has_neighbor([](const LinkController& link) { return link.is_contended(); });
+  const double fraction =
+      has_contended_neighbor ? 0 : LossWindow::kShallowQueueDecrease * compute_adopted_fraction();
+  for (LinkController* link : coupled_links_) {
+    if (link->contention_.mark_contended(ack_time_))
+      link->adopt_flight_size(fraction * link->model_.get_rate());
+  }
+}
+
+void LinkController::adopt_flight_size(double rate) {
+  loss_window_.raise_window(ack_time_, rate * model_.get_rtt());
+}
+
+// The link may have no other flows, so the loss window starts from this fraction of the flight.
+double LinkController::compute_adopted_fraction() const {
+  // A minority proves other flows, and the flight may be what the delay window took from them.
+  const auto is_minority = [](const LinkController& link) {
+    return link.contention_.is_minority();
+  };
+  if (is_minority(*this) || has_neighbor(is_minority)) return 0;
   // Links that may be in this queue keep the rate of the fastest of them, in total.
   double max_rate = 0;
   double total_rate = 0;
@@ -180,20 +228,13 @@ void LinkController::start_contention() {
     max_rate = std::max(max_rate, link->get_bandwidth_estimate());
     total_rate += link->get_bandwidth_estimate();
   }
-  // A minority proves other flows, and the flight may be what the delay window took from them.
-  const auto is_minority = [](const LinkController& link) {
-    return link.contention_.is_minority();
-  };
-  const bool has_other_flows = is_minority(*this) || has_neighbor(is_minority);
-  for (LinkController* link : coupled_links_) {
-    if (!link->contention_.mark_contended(ack_time_) || has_other_flows) continue;
-    // The link may have no other flows, so the loss window starts from the flight size.
-    link->loss_window_.adopt_flight_size(link->model_, max_rate / total_rate);
-  }
+  return max_rate / total_rate;
 }
 
 void LinkController::handle_loss(const AckSample& sample) {
   if (!loss_window_.is_new_episode(sample.lost_send_time)) return;
+  // Stalls of a link that is alone would otherwise deepen its yield.
+  if (yield_experiment_.get_evidence() == Evidence::kSuspected) return;
   const double total_window = sum_loss_windows();
   for (LinkController* link : coupled_links_)
     link->loss_window_.decrease(ack_time_, model_, total_window);
@@ -237,7 +278,7 @@ void LinkController::limit_share(double share) {
 double LinkController::get_delay_window() const {
   const double window = delay_window_.get_window();
   const double headroom = kHeadroomSegmentCount * mss_ / static_cast<double>(coupled_links_.size());
-  return window + std::min(headroom, window);
+  return window + std::max(std::min(headroom, window), delay_window_.get_aggregation_size());
 }
 
 }  // namespace haul::congestion

@@ -12,6 +12,7 @@
 #include "transport/congestion/queue_sharing.h"
 #include "transport/congestion/route_change_detector.h"
 #include "transport/congestion/share_probe.h"
+#include "transport/congestion/yield_experiment.h"
 
 namespace haul::congestion {
 
@@ -37,6 +38,7 @@ class LinkController {
     return from_seconds(mss_ / collapse_limiter_.get_rate());
   }
   [[nodiscard]] double get_max_ack_size() const { return delay_window_.get_max_ack_size(); }
+  [[nodiscard]] double get_max_burst_size() const { return delay_window_.get_max_burst_size(); }
   [[nodiscard]] InterfaceId get_interface_id() const { return interface_id_; }
   [[nodiscard]] TimePoint get_ack_time() const { return ack_time_; }
   [[nodiscard]] bool is_paused() const { return share_probe_.is_paused(ack_time_); }
@@ -46,6 +48,9 @@ class LinkController {
   void select_coupled_links();
   void update_model(AckSample sample);
   void start_contention();
+  void adopt_flight_size(double rate);
+  void run_yield_experiment(const Round& round);
+  [[nodiscard]] double compute_adopted_fraction() const;
   void handle_loss(const AckSample& sample);
   void measure_share(const AckSample& sample);
   void limit_share(double share);
@@ -53,7 +58,7 @@ class LinkController {
   // Whether `predicate` holds for another active link that is not known to have a separate queue.
   template <typename Predicate>
   [[nodiscard]] bool has_neighbor(Predicate predicate) const;
-  [[nodiscard]] bool is_in_contended_queue(const Round& round) const;
+  [[nodiscard]] bool is_in_contended_queue() const;
   [[nodiscard]] double get_unlimited_window() const;
   [[nodiscard]] double get_unlimited_pacing_rate() const;
   [[nodiscard]] double select_window(double delay_window) const;
@@ -62,7 +67,9 @@ class LinkController {
   [[nodiscard]] bool is_competing() const {
     return is_contended() || loss_window_.get_window() > delay_window_.get_window();
   }
-  [[nodiscard]] bool is_contended() const { return contention_.is_contended(ack_time_); }
+  [[nodiscard]] bool is_contended() const {
+    return contention_.is_contended(ack_time_) || yield_experiment_.is_yielding();
+  }
 
   std::vector<LinkController*>& links_;
   std::vector<LinkController*> coupled_links_{this};
@@ -74,6 +81,7 @@ class LinkController {
   CollapseLimiter collapse_limiter_{model_, mss_};
   RouteChangeDetector route_change_detector_;
   ContentionDetector contention_{model_};
+  YieldExperiment yield_experiment_{model_, mss_};
   PauseClassifier pause_classifier_;
   ShareProbe share_probe_;
   DelaySignature signature_;

@@ -11,10 +11,9 @@ namespace {
 
 constexpr double kInitialSegmentCount = 10;  // RFC 6928.
 constexpr double kMinSegmentFraction = 0.125;
-constexpr double kSlowStartMaxQueueDelay = 0.085;
-constexpr double kSearchGrowth = 0.025;  // Of the window per round trip. Linux's CUBIC has 0.05.
-constexpr double kShallowQueueDecrease = 0.85;
-constexpr double kMinIncrease = 0.45;  // Segments per round trip.
+constexpr double kSlowStartMaxQueueDelay = 0.075;
+constexpr double kSearchGrowth = 0.03;  // Of the window per round trip. Linux's CUBIC has 0.05.
+constexpr double kSlopeFactor = 1.2;    // Compensates for decreases that CUBIC does not make.
 
 // Of the window per round trip. A window of a few segments would otherwise lose most of them.
 constexpr double kSmallWindowGrowth = 0.1;
@@ -28,7 +27,7 @@ constexpr double kBackoffRttFraction = 0.73;
 // A decrease beyond what empties the queue would leave the link idle.
 double compute_decrease(const PathModel& model) {
   return std::clamp(model.get_base_rtt() / model.get_rtt(), CubicFunction::kDecreaseFactor,
-                    kShallowQueueDecrease);
+                    LossWindow::kShallowQueueDecrease);
 }
 
 // At equal loss rates, the fair increase is proportional to this (RFC 9438 section 4.3).
@@ -65,7 +64,8 @@ double LossWindow::compute_increase(double segment_count, double rtt) const {
   const double mean_slope = cubic_decrease / std::cbrt(cubic_decrease / CubicFunction::kScale);
   const double convex_slope =
       3 * CubicFunction::kScale * std::pow(std::max(seconds_since_plateau_, 0.0), 2);
-  const double increase = std::max({kMinIncrease, mean_slope * rtt, convex_slope * rtt,
+  const double increase = std::max({CubicFunction::kRenoIncrease,
+                                    kSlopeFactor * std::max(mean_slope, convex_slope) * rtt,
                                     phase_ == Phase::kSearch ? kSearchGrowth * segment_count : 0});
   return increase_scale_ * std::min(increase, std::max(kSmallWindowGrowth * segment_count,
                                                        (segment_count - kInitialSegmentCount) / 2));
@@ -77,12 +77,23 @@ void LossWindow::decrease(TimePoint now, const PathModel& model, double total_wi
       compute_fair_increase(factor) / compute_fair_increase(CubicFunction::kDecreaseFactor);
   seconds_since_plateau_ = -std::cbrt((1 - CubicFunction::kDecreaseFactor) * total_window / mss_ /
                                       CubicFunction::kScale);
-  // In slow start the window has doubled since the loss.
-  set_window(factor * window_ / (phase_ == Phase::kSlowStart ? 2 : 1));
+  set_window(factor * compute_extra_decrease(model, factor) * window_);
   loss_rtt_ = std::max(model.get_rtt(), std::exchange(peak_rtt_, 0));
   window_before_timeout_ = 0;
   decrease_time_ = now;
   phase_ = Phase::kAvoidance;
+}
+
+double LossWindow::compute_extra_decrease(const PathModel& model, double factor) const {
+  // In slow start the window has doubled since the loss.
+  if (phase_ == Phase::kSlowStart) return 0.5;
+  // In a deep queue, stalls and BBR cause overflows at irregular intervals.
+  if (model.get_queue_delay() > model.get_base_rtt()) return 1;
+  // A fair window regains its decrease between two overflows. One that regains less exceeds its
+  // share, and would need more overflows to converge than an upload has.
+  const double regained_fraction = (window_ - initial_window_) / ((1 - factor) * window_);
+  return std::clamp(std::sqrt(std::max(regained_fraction, 0.0)), CubicFunction::kDecreaseFactor,
+                    1.0);
 }
 
 void LossWindow::handle_missed_overflow(TimePoint now) {
@@ -114,14 +125,15 @@ void LossWindow::undo_timeout() {
   window_ = std::max(window_, std::exchange(window_before_timeout_, 0));
 }
 
-void LossWindow::adopt_flight_size(const PathModel& model, double fraction) {
-  set_window(
-      std::max(window_, fraction * compute_decrease(model) * model.get_rate() * model.get_rtt()));
+void LossWindow::raise_window(TimePoint now, double window) {
+  decrease_time_ = now;
+  set_window(std::max(window_, window));
 }
 
 void LossWindow::set_window(double window) {
   window_ = std::max(window, kMinSegmentFraction * mss_);
   phase_ = std::max(phase_, Phase::kSearch);
+  initial_window_ = window_;
 }
 
 void LossWindow::reset_growth() {

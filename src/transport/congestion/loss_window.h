@@ -9,6 +9,8 @@ namespace haul::congestion {
 // the sum of the loss windows of all links in the queue.
 class LossWindow {
  public:
+  static constexpr double kShallowQueueDecrease = 0.85;
+
   explicit LossWindow(double mss);
 
   // `link_window` is the window in force on this link.
@@ -20,8 +22,8 @@ class LossWindow {
   void handle_missed_overflow(TimePoint now);
   void handle_timeout(TimePoint now);
   void undo_timeout();
-  // Raises the window to what `fraction` of the link's flight would be after a loss.
-  void adopt_flight_size(const PathModel& model, double fraction);
+  // To at least `window`. The loss of segments that were sent before `now` no longer counts.
+  void raise_window(TimePoint now, double window);
   // Ends slow start.
   void set_window(double window);
   // The window is large enough although nothing was lost: returns to the slowest growth.
@@ -43,11 +45,13 @@ class LossWindow {
 
   // In segments per round trip of `rtt` seconds, for all links in the queue.
   [[nodiscard]] double compute_increase(double segment_count, double rtt) const;
+  [[nodiscard]] double compute_extra_decrease(const PathModel& model, double factor) const;
 
   double mss_;
   double window_;
-  double loss_rtt_ = 0;  // At the last loss; 0 if the rate has varied since.
-  double peak_rtt_ = 0;  // The highest mean of a round since the last decrease.
+  double initial_window_ = 0;  // Of the current episode.
+  double loss_rtt_ = 0;        // At the last loss; 0 if the rate has varied since.
+  double peak_rtt_ = 0;        // The highest mean of a round since the last decrease.
   double window_before_timeout_ = 0;
   double increase_scale_ = 1;         // Compensates for a smaller decrease.
   double seconds_since_plateau_ = 0;  // t - K of RFC 9438 equation 1.

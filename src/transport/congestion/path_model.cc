@@ -9,17 +9,21 @@ namespace {
 constexpr double kMinRtt = 1e-5;
 constexpr double kRttGain = 0.25;
 constexpr double kJitterGain = 1.0 / 32;
-// The peak RTT is a maximum of noisy values, so it exceeds a full queue by about this many jitters.
-constexpr double kPeakJitterFactor = 1.4;
 constexpr double kOverflowLossRate = 0.15;
 constexpr int kOverflowLossCount = 6;
+// The count of lossy rounds decays over this many. One overflow can make a quarter of them lossy.
+constexpr double kLossMemoryRoundCount = 12;
 
 }  // namespace
 
-bool Round::has_scattered_loss() const { return 2 * loss_count >= kOverflowLossCount; }
+bool Round::has_scattered_loss() const { return 2 * hole_count >= kOverflowLossCount; }
+
+bool Round::has_heavy_loss(double flight_size) const {
+  return lost_bytes > kOverflowLossRate * flight_size;
+}
 
 bool Round::is_overflow(double flight_size) const {
-  return loss_count >= kOverflowLossCount && lost_bytes > kOverflowLossRate * flight_size;
+  return loss_count >= kOverflowLossCount && has_heavy_loss(flight_size);
 }
 
 PathModel::PathModel(TimePoint now, Duration handshake_rtt)
@@ -34,6 +38,7 @@ std::optional<Round> PathModel::handle_ack(const AckSample& sample, double rando
   ++round_.ack_count;
   round_.acked_bytes += static_cast<double>(sample.acked_bytes);
   round_.lost_bytes += static_cast<double>(sample.lost_bytes);
+  round_.hole_count += sample.new_hole_count;
   if (sample.lost_bytes > 0) {
     ++round_.loss_count;
     round_.loss_rtt_sum += rtt_;
@@ -58,11 +63,14 @@ std::optional<Round> PathModel::handle_ack(const AckSample& sample, double rando
   return finish_round(sample.now);
 }
 
+// The peak RTT stays, since the change may be the standing queue of other flows.
 void PathModel::handle_route_change(double base_rtt) {
-  peak_rtt_ += base_rtt - min_rtt_;
-  route_change_delay_ += base_rtt - min_rtt_;
   idle_rtt_ = min_rtt_ = base_rtt_limit_ = base_rtt;
   overflow_rtt_.reset(0);
+}
+
+bool PathModel::has_persistent_loss() const {
+  return lossy_round_count_ > kLossMemoryRoundCount / 4;
 }
 
 void PathModel::add_delivery(const AckSample& sample, double size) {
@@ -79,25 +87,23 @@ void PathModel::add_rtt(double rtt) {
   jitter_ += kJitterGain * (std::min(std::abs(rtt - latest_rtt_), kMaxJitter) - jitter_);
   latest_rtt_ = rtt;
   rtt_ += kRttGain * (rtt - rtt_);
-  // The route is short again, or its change was the standing queue of other flows.
-  const double reverted_delay = std::min(std::max(min_rtt_ - rtt, 0.0), route_change_delay_);
-  route_change_delay_ -= reverted_delay;
-  peak_rtt_ -= reverted_delay;
   min_rtt_ = std::min(min_rtt_, rtt);
   peak_rtt_ = std::max(peak_rtt_, rtt_);
   round_.rtt_sum += rtt;
+  round_.min_rtt = std::min(round_.min_rtt, rtt);
   ++round_.rtt_count;
 }
 
 Round PathModel::finish_round(TimePoint now) {
   if (round_.is_overflow()) {
     // One round of heavy loss may be random, so it does not lower the estimate by itself.
-    if (!has_overflowed()) overflow_rtt_.reset(peak_rtt_ - kPeakJitterFactor * jitter_);
+    if (!has_overflowed()) overflow_rtt_.reset(peak_rtt_);
     overflow_rtt_.advance_slot();
     overflow_rtt_.add_sample(round_.get_mean_loss_rtt());
     peak_rtt_ = overflow_rtt_.get_max();
-    route_change_delay_ = 0;
   }
+  lossy_round_count_ +=
+      (round_.has_scattered_loss() ? 1 : 0) - lossy_round_count_ / kLossMemoryRoundCount;
   ack_size_ = round_.acked_bytes / round_.ack_count;
   idle_rtt_ = std::min(round_.get_mean_rtt(), idle_rtt_.value_or(peak_rtt_));
   return std::exchange(round_, {.start_time = now});

@@ -17,15 +17,19 @@ struct Round {
   double acked_bytes = 0;
   double lost_bytes = 0;
   double rtt_sum = 0;
+  double min_rtt = std::numeric_limits<double>::infinity();
   double loss_rtt_sum = 0;  // Over the ACKs that reported a loss.
   int ack_count = 0;
   int rtt_count = 0;
   int loss_count = 0;  // ACKs that reported a loss.
+  int hole_count = 0;
 
   [[nodiscard]] double get_mean_rtt() const { return rtt_sum / rtt_count; }
   [[nodiscard]] double get_mean_loss_rtt() const { return loss_rtt_sum / loss_count; }
-  // Whether half as many ACKs as in an overflow have reported a loss.
+  // Whether there are too many holes for a stall or a burst.
   [[nodiscard]] bool has_scattered_loss() const;
+  [[nodiscard]] bool has_heavy_loss(double flight_size) const;
+  [[nodiscard]] bool has_heavy_loss() const { return has_heavy_loss(acked_bytes + lost_bytes); }
   // Whether the loss is too heavy to be random, and too scattered to be an outage.
   [[nodiscard]] bool is_overflow(double flight_size) const;
   [[nodiscard]] bool is_overflow() const { return is_overflow(acked_bytes + lost_bytes); }
@@ -35,6 +39,8 @@ struct Round {
 class PathModel {
  public:
   static constexpr double kMaxJitter = 0.02;  // A larger step of the RTT is a stall of the link.
+  // The least queue that covers the link's own bursts and the delays of the hosts.
+  static constexpr double kNominalDelay = 0.01;
 
   PathModel(TimePoint now, Duration handshake_rtt);
 
@@ -69,11 +75,22 @@ class PathModel {
   [[nodiscard]] double get_full_rtt() const {
     return has_overflowed() ? overflow_rtt_.get_max() : peak_rtt_;
   }
+  // Whether the link overflows at a delay that its own bursts also cause. A policer does.
+  [[nodiscard]] bool has_tiny_queue() const {
+    return has_overflowed() && get_full_rtt() - get_base_rtt() < kNominalDelay;
+  }
+  // Whether the queue has been so long that the link may have stopped.
+  [[nodiscard]] bool may_stall() const {
+    return get_peak_queue_delay() > kMaxRegularDelayFactor * get_base_rtt();
+  }
+  // Whether more recent rounds were lossy than one overflow explains.
+  [[nodiscard]] bool has_persistent_loss() const;
   // Whether the loss so far already makes the current round an overflow.
   [[nodiscard]] bool is_overflowing() const { return round_.is_overflow(rate_ * get_base_rtt()); }
   [[nodiscard]] const Round& get_current_round() const { return round_; }
 
  private:
+  static constexpr double kMaxRegularDelayFactor = 4;  // Of the base RTT.
   // Of the minimum RTT. Limits the effect of a wrong set_base_rtt_limit().
   static constexpr double kMinBaseRttFraction = 1.0 / 3;
 
@@ -99,7 +116,7 @@ class PathModel {
   std::optional<double> idle_rtt_;
   WindowedMax<2> overflow_rtt_;  // One slot per overflow.
   double jitter_ = 0;
-  double route_change_delay_ = 0;  // What route changes have added to `peak_rtt_`.
+  double lossy_round_count_ = 0;  // With scattered loss.
   Round round_;
 };
 

@@ -10,9 +10,12 @@
 #include "transport/congestion/pause_classifier.h"
 #include "transport/congestion/route_change_detector.h"
 #include "transport/congestion/share_probe.h"
+#include "transport/congestion/yield_experiment.h"
 
 namespace haul::congestion {
 namespace {
+
+using Evidence = YieldExperiment::Evidence;
 
 constexpr std::uint32_t kMss = 1000;
 constexpr Duration kBaseRtt = 50ms;
@@ -30,15 +33,20 @@ class PathSignalTest : public testing::Test {
   void acknowledge_segments(int segment_count, Duration rtt, int loss_interval = 0) {
     for (int index = 1; index <= segment_count; ++index) {
       AckSample sample = make_sample(rtt);
-      if (loss_interval > 0 && index % loss_interval == 0) sample.lost_bytes = kMss;
+      if (loss_interval > 0 && index % loss_interval == 0) {
+        sample.lost_bytes = kMss;
+        sample.new_hole_count = 1;
+      }
       if (const auto round =
               model_.handle_ack(sample, delay_window_.estimate_random_loss(sample))) {
         delay_window_.handle_round(*round);
-        if (contention_.handle_round(now_, *round)) contention_.mark_contended(now_);
-        has_route_changed_ |=
-            route_change_detector_.handle_round(*round, model_, delay_window_.get_target_rtt());
+        if (contention_.handle_round(now_, *round, is_neighbor_contended_))
+          contention_.mark_contended(now_);
+        has_route_changed_ |= route_change_detector_.handle_round(
+            *round, model_, delay_window_.get_target_rtt(), delay_window_.get_rate());
+        experiment_.handle_round(now_, *round, delay_window_.get_rate(), Evidence::kNone);
       }
-      delay_window_.handle_ack(now_);
+      delay_window_.handle_ack(sample);
     }
   }
 
@@ -61,6 +69,22 @@ class PathSignalTest : public testing::Test {
     return probe.handle_ack(make_sample(kRtt - rtt_decrease)).value();
   }
 
+  // At 1,000 segments per second, and then at half of that.
+  void yield_behind_policer() {
+    acknowledge_segments(300, kBaseRtt);
+    acknowledge_segments(250, kBaseRtt, 4);
+    ASSERT_EQ(experiment_.get_evidence(), Evidence::kSuspected);
+    wait_for_reclaim();
+  }
+
+  void wait_for_reclaim() {
+    ack_interval_ = 2ms;
+    for (int count = 0; count < 10'000 && experiment_.is_yielding(); ++count)
+      acknowledge_segments(1, kBaseRtt);
+    ASSERT_TRUE(experiment_.is_reclaiming());
+    ack_interval_ = 1100us;
+  }
+
   [[nodiscard]] bool is_contended() const { return contention_.is_contended(now_); }
 
   TimePoint now_{100s};
@@ -69,6 +93,8 @@ class PathSignalTest : public testing::Test {
   DelayWindow delay_window_{model_, kMss};
   ContentionDetector contention_{model_};
   RouteChangeDetector route_change_detector_;
+  YieldExperiment experiment_{model_, kMss};
+  bool is_neighbor_contended_ = false;
   bool has_route_changed_ = false;
 };
 
@@ -117,19 +143,50 @@ TEST_F(PathSignalTest, ContentionLastsWhileTheQueueStands) {
   EXPECT_FALSE(is_contended());
 }
 
-TEST_F(PathSignalTest, RandomLossDoesNotProlongTheContentionOfAPolicer) {
-  overflow_queue(0ms);
-  EXPECT_TRUE(is_contended());
-  acknowledge_segments(60'000, kBaseRtt, 50);
+TEST_F(PathSignalTest, AFullQueueIsContentionIfANeighborHasFoundOtherFlows) {
+  overflow_queue(20ms);
+  acknowledge_segments(200, 68ms);
   EXPECT_FALSE(is_contended());
+  is_neighbor_contended_ = true;
+  acknowledge_segments(200, 68ms);
+  EXPECT_TRUE(is_contended());
 }
 
-TEST_F(PathSignalTest, ModerateLossConfirmsAPolicerThatIsVerifiedAgain) {
-  overflow_queue(0ms);
-  acknowledge_segments(10'000, kBaseRtt);
-  EXPECT_FALSE(is_contended());
-  acknowledge_segments(200, kBaseRtt, 8);
-  EXPECT_TRUE(is_contended());
+TEST_F(PathSignalTest, LinkThatReclaimsItsRateIsAloneAndYieldsLessOften) {
+  const auto measure_idle_time = [this] {
+    acknowledge_segments(450, kBaseRtt, 50);
+    EXPECT_FALSE(experiment_.is_reclaiming());
+    const TimePoint start_time = now_;
+    while (!experiment_.is_yielding() && now_ < start_time + 60s)
+      acknowledge_segments(4, kBaseRtt, 4);
+    return to_seconds(now_ - start_time);
+  };
+  yield_behind_policer();
+  EXPECT_NEAR(measure_idle_time(), 1.6, 0.2);
+  wait_for_reclaim();
+  EXPECT_NEAR(measure_idle_time(), 20, 0.2);
+}
+
+TEST_F(PathSignalTest, ScatteredLossInAReclaimConfirmsOtherFlowsUntilTheNextOne) {
+  yield_behind_policer();
+  const double rate = experiment_.get_reclaimed_rate();
+  acknowledge_segments(100, kBaseRtt, 8);
+  EXPECT_EQ(experiment_.get_evidence(), Evidence::kConfirmed);
+  EXPECT_LT(experiment_.get_reclaimed_rate(), rate);
+  wait_for_reclaim();
+  acknowledge_segments(450, kBaseRtt);
+  EXPECT_EQ(experiment_.get_evidence(), Evidence::kNone);
+}
+
+TEST_F(PathSignalTest, LossInOneHoleConfirmsNoOtherFlows) {
+  yield_behind_policer();
+  Round round{.acked_bytes = 30 * kMss, .lost_bytes = 20 * kMss, .loss_count = 8, .hole_count = 1};
+  acknowledge_segments(100, kBaseRtt);
+  experiment_.handle_round(now_, round, 0, Evidence::kNone);
+  EXPECT_TRUE(experiment_.is_reclaiming());
+  round.hole_count = 8;
+  experiment_.handle_round(now_, round, 0, Evidence::kNone);
+  EXPECT_EQ(experiment_.get_evidence(), Evidence::kConfirmed);
 }
 
 TEST_F(PathSignalTest, AMinorityShareIsContentionUntilTheQueueDrains) {
@@ -142,17 +199,12 @@ TEST_F(PathSignalTest, AMinorityShareIsContentionUntilTheQueueDrains) {
   EXPECT_FALSE(is_contended());
 }
 
-TEST_F(PathSignalTest, ContentionInATinyQueueLastsOnlyIfOthersUseTheYieldedCapacity) {
-  overflow_queue(4ms);
-  acknowledge_segments(200, 54ms, 50);
-  EXPECT_TRUE(is_contended());
-  acknowledge_segments(3000, 54ms, 50);
-  EXPECT_FALSE(is_contended());
-  acknowledge_segments(5000, 54ms, 50);
-  ASSERT_TRUE(is_contended());
-  ack_interval_ = 2ms;
-  acknowledge_segments(3000, 54ms);
-  EXPECT_TRUE(is_contended());
+TEST_F(PathSignalTest, LossWindowThatHasRegainedLittleDecreasesMore) {
+  acknowledge_segments(500, 90ms);
+  LossWindow window(kMss);
+  window.raise_window(now_, 200 * kMss);
+  window.decrease(now_, model_, window.get_window());
+  EXPECT_NEAR(window.get_window(), 0.7 * 0.7 * 200 * kMss, kMss);
 }
 
 TEST_F(PathSignalTest, OnlyALinkThatDroppedItsFlightMaySendThroughAPause) {
@@ -220,7 +272,7 @@ TEST_F(PathSignalTest, CoupledLossWindowsDivideTheIncreaseOfOneFlow) {
     }
     return link_count * window.get_window() / kMss - 90;
   };
-  EXPECT_NEAR(measure_total_increase(1), 4.5, 0.5);
+  EXPECT_NEAR(measure_total_increase(1), 5.3, 0.5);
   EXPECT_NEAR(measure_total_increase(3), measure_total_increase(1), 0.1);
 }
 

@@ -13,9 +13,8 @@ constexpr int kMaxRoundCount = 24;
 }  // namespace
 
 bool RouteChangeDetector::handle_round(const Round& round, const PathModel& model,
-                                       double target_rtt) {
+                                       double target_rtt, double rate) {
   const double rtt = round.get_mean_rtt();
-  const double rate = model.get_rate();
   const bool is_on_target = rtt - model.get_idle_rtt() <= target_rtt - model.get_base_rtt();
   if (is_on_target) on_target_rate_ = rate;
   if (is_on_target || std::abs(rtt - run_.rtt) > model.get_jitter() + kRttTolerance * rtt)

@@ -8,8 +8,9 @@ namespace haul::congestion {
 // A queue changes when a flow halves its rate; the propagation delay does not.
 class RouteChangeDetector {
  public:
-  // Returns true if the mean RTT of `round` is the new base RTT. `target_rtt` is in seconds.
-  bool handle_round(const Round& round, const PathModel& model, double target_rtt);
+  // Returns true if the mean RTT of `round` is the new base RTT. `target_rtt` is in seconds. `rate`
+  // must not fall for a single round, as it does after an outage.
+  bool handle_round(const Round& round, const PathModel& model, double target_rtt, double rate);
 
  private:
   // Consecutive rounds whose mean RTTs are equal and above the target.

@@ -48,7 +48,10 @@ void MergeDetector::handle_loss(TimePoint now, const SentSegment& segment, std::
   lost_size_ = std::max<std::uint64_t>(first_size, segment.get_size());
   last_loss_ = {};
   if (lost_pair_count_ == 0) first_loss_time_ = now;
-  if (segment.retransmission_count >= kRepeatedLossCount) {
+  // A tiny queue drops full segments as often.
+  const bool has_small_segment =
+      std::min<std::uint64_t>(first_size, segment.get_size()) + kMaxSizeShortfall < mss;
+  if (segment.retransmission_count >= kRepeatedLossCount && has_small_segment) {
     lost_pair_count_ = kLostPairCount;
     lost_spacing_ = Duration::min();
   } else if (*spacing < delivered_spacing_ || now >= spacing_expiry_time_) {

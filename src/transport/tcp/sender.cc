@@ -72,10 +72,13 @@ const SentSegment* Sender::poll_segment(TimePoint now) {
   outage_allowance_ -= std::min<std::uint64_t>(outage_allowance_, segment.get_size());
   sent_offset_ = std::max(sent_offset_, segment.get_range().end);
   if (!is_probe && !mtu_prober_.needs_successor(segment.get_size())) {
-    const Duration credit =
-        std::exchange(is_pacing_limited_, true) ? kLateTurnCredit : pacing_credit_;
     const double rate = has_outage_allowance() ? controller_->get_bandwidth_estimate()
                                                : controller_->get_pacing_rate();
+    const Duration late_turn_credit = from_seconds(
+        std::min(controller_->get_max_burst_size() / rate, to_seconds(kLateTurnCredit)));
+    const Duration credit = std::exchange(is_pacing_limited_, true)
+                                ? std::max(late_turn_credit, pacing_credit_)
+                                : pacing_credit_;
     next_send_time_ = std::max(next_send_time_, now - credit) +
                       std::min<Duration>(from_seconds(segment.get_size() / rate), 1s);
     if (!has_window_space()) is_pacing_limited_ = false;

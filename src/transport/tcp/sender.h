@@ -168,6 +168,7 @@ class Sender {
   TimePoint rack_send_time_ = TimePoint::min();
   std::uint64_t rack_end_offset_ = 0;
   Duration rack_rtt_{};
+  std::uint64_t lost_end_offset_ = 0;  // Of the last original segment that was lost.
   TimePoint reorder_deadline_ = kNever;
   TimePoint reorder_window_growth_time_;
 

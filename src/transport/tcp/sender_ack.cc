@@ -358,6 +358,10 @@ void Sender::mark_lost(SentSegment& segment, congestion::AckSample& sample) {
   if (segment.get_size() > get_mss() || segment.send_time <= last_timeout_time_) return;
   sample.lost_bytes += segment.get_size();
   sample.lost_send_time = segment.send_time;
+  if (!segment.is_retransmitted &&
+      std::exchange(lost_end_offset_, segment.get_range().end) != segment.offset) {
+    ++sample.new_hole_count;
+  }
   if (acked_offset_ >= recovery_end_offset_) {
     recovery_end_offset_ = sent_offset_;
     first_retransmission_time_ = sample.now;

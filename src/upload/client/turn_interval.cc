@@ -5,8 +5,9 @@ namespace {
 
 // With its wake-up latency, it must stay below the credit that the pacer keeps for a late turn.
 constexpr Duration kMaxTurnInterval = 6ms;
-// Below this many bytes per second, the wake-ups are cheap and a burst has few packets.
+// Below this many bytes per second, the wake-ups are cheap.
 constexpr double kHighRate = 4e6;
+constexpr double kSmallBurstSize = 6000;  // Bytes that any queue holds.
 
 }  // namespace
 
@@ -24,8 +25,10 @@ Duration TurnInterval::update(TimePoint now, const std::vector<LinkStatus>& path
   for (const LinkStatus& path : paths) {
     const double rate = compute_rate(path.interface_id);
     if (path.state != mptcp::PathState::kActive || rate <= 0) continue;
-    const Duration delay = path.smoothed_rtt - (rate >= kHighRate ? path.min_rtt : Duration{});
-    interval = std::clamp(delay / 4, Duration{}, interval);
+    const Duration limit =
+        std::max((path.smoothed_rtt - path.min_rtt) / 4,
+                 std::min(from_seconds(kSmallBurstSize / rate), path.smoothed_rtt / 4));
+    interval = std::min(limit, interval);
   }
   // An interval below 1 ms would save few wake-ups.
   return std::chrono::floor<std::chrono::milliseconds>(interval);

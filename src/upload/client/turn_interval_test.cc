@@ -26,6 +26,8 @@ TEST(TurnIntervalTest, AppliesOnlyAtAHighRateIntoADeepQueue) {
   EXPECT_EQ(send_for(1s, 10'000'000), 2ms);
   wifi.smoothed_rtt = 13ms;
   EXPECT_EQ(send_for(1s, 10'000'000), 0ms);
+  // Without a queue, a slower link still gets bursts of only a few packets.
+  EXPECT_EQ(send_for(1s, 3'500'000), 1ms);
 }
 
 }  // namespace
