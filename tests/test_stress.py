@@ -135,3 +135,10 @@ def test_handoff_finishes_despite_an_unreadable_only_copy(testbed, seed):
 def test_rare_cluster_seed_keeps_the_promises(testbed, seed):
     result = testbed.run_haul("stress", "cluster", "--seed", seed, timeout_s=1200)
     assert result.returncode == 0, result.stdout
+
+
+@pytest.mark.xfail(raises=AssertionError,
+                   reason="journal/bugs/saved_file_opens_at_zero_beside_full_replica.md")
+def test_saved_file_opens_at_its_end_beside_a_full_replica(testbed):
+    result = testbed.run_haul("stress", "retention", "--seed", 93, timeout_s=600)
+    assert result.returncode == 0, result.stderr

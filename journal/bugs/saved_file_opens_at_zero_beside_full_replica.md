@@ -7,4 +7,4 @@ full disk. A second `send` is told offset 0, sends the 21 kB again, and complete
 
 **Cause.** Not traced. The full replica may be unable to store the attempt, so that only the empty one counts.
 
-**Test.** None but that seed.
+**Test.** `test_saved_file_opens_at_its_end_beside_a_full_replica` runs that seed. It is not strict, since another schedule can hide the bug.
