@@ -79,7 +79,10 @@ of S3. One run each, of an `-O1` build at a load average of about 100 on 32 core
 
 The night misses the ratio. A root's record has eight time ranges, and 100 million records span ten days, so that query reads the 12,000 root objects;
 in S3 its first run would take longer. With 100,000 real files and a stub of S3, a refill took 1.8 s and a rebuild 1.4 s, against 1.2 s and 0.5 s with
-10,000. That history also has six times as many trucks, and every server commits every root in a rebuild.
+10,000. That history also has six times as many trucks, and every server commits every root in a rebuild. A second run gave 1.3 s and 0.7 s, against 0.9 s and 0.6 s.
+The rate of retention over segments, and the monthly cost of requests, are not measured.
+
+Of the simulation's cluster and retention seeds, 70% draw a `catalog_delay` of 50 ms to 20 s. With fleet-wide lists that skip the segments, 4 of 20 seeds fail.
 
 ## What remains
 
