@@ -11,7 +11,7 @@ Reno and CUBIC, and move by 0.15 between sets. Rows were measured in turn, so co
 
 ## Two designs
 
-The model-based one (commit MODEL_COMMIT, 190 lines, 9 constants of its own) paces at the maximum delivery rate, bounds its flight after loss at a
+The model-based one (commit 52a90ec1, 184 lines, 9 constants of its own) paces at the maximum delivery rate, bounds its flight after loss at a
 full queue as BBRv3 does, and divides its probes and its queue among links with one delay signature. RFC 8382's statistics need longer than
 many uploads last, so it used the existing signature. It was written once and not tuned, which favours the other design.
 
@@ -76,3 +76,18 @@ become simpler. A verdict of a shared queue still lasts until the delays contrad
 
 On 40 `highway` and `rural` roads of 0.2.1, the median of 1.054 fell to 1.038 without outages, to 1.031 without rate steps, and to 1.020 on
 constant links without loss. Handshakes, framing and the tail thus take half of the target's 4%, before any event costs its round trip.
+
+## Results on seeds from 9000000
+
+| Simulated | 0.2.1 | Now | Target |
+|---|---|---|---|
+| 200 arrivals: median, p90, p99 | 1.032, 1.36, 3.14 | 1.013, 1.055, 1.245; **worst 1.84** | 1.05; worst 1.25 |
+| Of those, over 1.05 times `bbr` | 40 | **3**, up to 1.21 | 0 |
+| 500 roads: median, p90, p99 | 1.055, 1.149, 1.312 | **1.050, 1.145, 1.315** | 1.04, 1.12, 1.25 |
+| Of those, over 1.05 times `bbr` | 7 | 0 | 0 |
+
+`haul stress transport --seed 300000001 --count 20000` fails P2 in 19 seeds against 22, one change before the last.
+
+On real packets and an overloaded host, ten runs each, the truck takes 1.05 shares beside Reno (0.81 to 1.35), 0.90 beside CUBIC (0.45 to 1.36)
+and **0.585** beside BBR (0.27 to 0.67; the target is 0.6). At a load of three per core, `depot_approach` took 47, 62 and 24 s, `bbr` 53, 43 and
+28 s, and Linux 75, 53 and 27 s: the host then decides.
