@@ -42,11 +42,10 @@ std::size_t sum_sizes(std::span<const Bytes> parts) {
 
 }  // namespace
 
-// Returns nullopt if the header has not arrived, and 0 if it is invalid.
-std::optional<std::size_t> Session::find_next_record_size() const {
-  if (stream_.get_readable_size() < kRecordHeaderSize) return std::nullopt;
+std::optional<std::size_t> Session::find_record_size(std::size_t offset) const {
+  if (stream_.get_readable_size() < offset + kRecordHeaderSize) return std::nullopt;
   std::array<std::uint8_t, kRecordHeaderSize> header{};
-  copy_from_stream(stream_, 0, header);
+  copy_from_stream(stream_, offset, header);
   const std::size_t size = kRecordHeaderSize + load_big_endian<std::uint16_t>(&header[3]);
   const bool is_valid = std::equal(kRecordPrefix.begin(), kRecordPrefix.end(), header.begin()) &&
                         size >= kRecordOverhead && size <= kMaxRecordSize;
@@ -57,7 +56,7 @@ std::size_t Session::get_readable_size_bound() const {
   const std::size_t buffered_size = unread_plaintext_.size() - unread_offset_;
   if (!is_established_ || failure_ || has_peer_finished_) return buffered_size;
   const std::size_t readable_size = stream_.get_readable_size();
-  const auto record_size = find_next_record_size();
+  const auto record_size = find_record_size();
   if (record_size && *record_size <= readable_size) return buffered_size + readable_size;
   // A read() is also needed to report that the stream was truncated.
   return buffered_size + (stream_.has_peer_finished() ? 1 : 0);
@@ -67,7 +66,7 @@ std::size_t Session::read(MutableBytes output) {
   std::size_t stored_size = read_buffered_plaintext(output);
   while (stored_size < output.size() && is_established_ && !failure_ && !has_peer_finished_) {
     const std::size_t readable_size = stream_.get_readable_size();
-    const auto record_size = find_next_record_size();
+    const auto record_size = find_record_size();
     if (record_size == 0) {
       fail_record(std::min(readable_size, kMaxRecordSize), "has an invalid header");
     } else if (!record_size || *record_size > readable_size) {
@@ -91,7 +90,7 @@ std::size_t Session::read(MutableBytes output) {
 }
 
 void Session::update_read_threshold() {
-  stream_.set_read_threshold(failure_ ? 0 : find_next_record_size().value_or(0));
+  stream_.set_read_threshold(failure_ ? 0 : find_record_size().value_or(0));
 }
 
 std::size_t Session::read_buffered_plaintext(MutableBytes output) {
@@ -236,7 +235,7 @@ void Session::update_write_key_if_due() {
 std::optional<std::uint64_t> Session::get_incomplete_record_offset() const {
   const std::size_t readable_size = stream_.get_readable_size();
   if (!is_established_ || failure_ || readable_size == 0 ||
-      find_next_record_size().value_or(kRecordHeaderSize) <= readable_size) {
+      find_record_size().value_or(kRecordHeaderSize) <= readable_size) {
     return std::nullopt;
   }
   return read_offset_;

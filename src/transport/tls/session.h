@@ -74,6 +74,9 @@ class Session {
   // A buffer size with which one read() takes all that has arrived, without a copy; 0 if no
   // complete record has.
   [[nodiscard]] std::size_t get_readable_size_bound() const;
+  // Of the record that starts `offset` bytes into the unread input. Returns nullopt if its header
+  // has not arrived, and 0 if that is invalid. The size is not authenticated.
+  [[nodiscard]] std::optional<std::size_t> find_record_size(std::size_t offset = 0) const;
   // The peer sent close_notify, and everything before it was read.
   [[nodiscard]] bool has_peer_finished() const { return has_peer_finished_; }
 
@@ -107,7 +110,6 @@ class Session {
   void store_ticket(std::size_t record_size);
 
   // session.cc
-  [[nodiscard]] std::optional<std::size_t> find_next_record_size() const;
   void update_read_threshold();
   std::size_t read_buffered_plaintext(MutableBytes output);
   std::size_t open_record(std::size_t record_size, std::uint8_t* output);

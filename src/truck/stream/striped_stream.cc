@@ -176,7 +176,8 @@ upload::StreamReport StripedStream::make_last_report() const {
 }
 
 upload::RangeWriter::Result StripedStream::write_range(TimePoint now, ConnectionId id,
-                                                       upload::Handle handle, tcp::Range range) {
+                                                       upload::Handle handle, tcp::Range range,
+                                                       bool /*is_bulk*/) {
   const SharedBytes payload = output_.get_slice(range.begin, range.size());
   sent_size_ = std::max(sent_size_, range.begin + payload.size());
   const upload::Data data{handle, range.begin, static_cast<std::uint32_t>(payload.size())};

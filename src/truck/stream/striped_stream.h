@@ -57,7 +57,8 @@ class StripedStream : public StreamSession, private upload::RangeWriter {
     TimePoint send_time = kNever;
   };
 
-  Result write_range(TimePoint now, ConnectionId id, upload::Handle handle, tcp::Range range) final;
+  Result write_range(TimePoint now, ConnectionId id, upload::Handle handle, tcp::Range range,
+                     bool is_bulk) final;
   [[nodiscard]] bool has_all_input() const {
     return peer_.final_size == reassembler_.get_window().prefix_size;
   }

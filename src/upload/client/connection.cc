@@ -164,15 +164,25 @@ void Connection::fail(Kind kind, const Error& error) {
 
 void Connection::flush_messages(TimePoint now) {
   if (output_.empty()) return;
+  end_bulk();
   tls_.write(std::exchange(output_, {}));
   record_write(now);
 }
 
 void Connection::send_range(TimePoint now, const Data& data, Bytes payload) {
+  if (!data.is_bulk || !output_.empty()) end_bulk();
+  is_bulk_ = data.is_bulk;
   queue_message(data);
   tls_.write({output_, payload});
   output_.clear();
   record_write(now);
+}
+
+void Connection::end_bulk() {
+  if (!std::exchange(is_bulk_, false)) return;
+  Buffer frame;
+  append_frame(frame, ClientMessage(EndBulk{}));
+  tls_.write(frame);
 }
 
 void Connection::record_write(TimePoint now) {
@@ -239,7 +249,8 @@ ConnectionState Connection::get_state(TimePoint now) const {
                         .is_stalled = is_stalled(now),
                         .has_no_path = path_time_ != kNever,
                         .is_draining = is_draining_,
-                        .is_backup = true};
+                        .is_backup = true,
+                        .is_server_busy = progress_.is_busy};
   for (const mptcp::PathStatus& path : status_.paths) {
     if (path.state == PathState::kActive) state.min_rtt = std::min(state.min_rtt, path.min_rtt);
     // A short silence of its only path does not make it a backup.

@@ -108,6 +108,7 @@ class Connection {
   void refresh_status(TimePoint now);
   void handle_message(TimePoint now, ServerMessage message, std::vector<ReceivedMessage>& messages);
   void handle_progress(TimePoint now, const Progress& progress);
+  void end_bulk();
   void record_write(TimePoint now);
   void check_tls_failure();
   void check_stream_failure();
@@ -139,6 +140,7 @@ class Connection {
   std::int64_t welcome_unix_seconds_ = 0;
   int handshake_step_count_ = 0;
   bool is_draining_ = false;
+  bool is_bulk_ = false;  // Of the last record.
 };
 
 }  // namespace haul::upload

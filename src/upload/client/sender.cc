@@ -342,8 +342,8 @@ void Sender::remove_opening(Handle handle) {
   scheduler_.remove_stream(handle);
 }
 
-RangeWriter::Result Sender::write_range(TimePoint now, ConnectionId id, Handle handle,
-                                        Range range) {
+RangeWriter::Result Sender::write_range(TimePoint now, ConnectionId id, Handle handle, Range range,
+                                        bool is_bulk) {
   const auto [opening, upload] = find_opening(handle);
   if (opening == nullptr) return {};
   const Expected<Bytes> block = upload->source->read(range.begin);
@@ -355,6 +355,7 @@ RangeWriter::Result Sender::write_range(TimePoint now, ConnectionId id, Handle h
       now, connection, opening->get_encoder(), block->first(std::min(block->size(), range.size())));
   Data data{handle, range.begin, static_cast<std::uint32_t>(size), codec};
   if (codec != Codec::kNone) data.encoded_size = payload.size();
+  data.is_bulk = is_bulk;
   opening->attach_connection(connection, *upload);
   connection.send_range(now, data, payload);
   opening->record_activity(now);

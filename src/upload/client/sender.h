@@ -35,7 +35,8 @@ class Sender final : private RangeWriter {
 
  private:
   bool has_room(ConnectionId id) override { return pool_.find_connection(id)->has_room(); }
-  Result write_range(TimePoint now, ConnectionId id, Handle handle, Range range) override;
+  Result write_range(TimePoint now, ConnectionId id, Handle handle, Range range,
+                     bool is_bulk) override;
   EncodedRange encode_range(TimePoint now, const Connection& connection, RangeEncoder& encoder,
                             Bytes input);
   [[nodiscard]] bool uses_metered_link(const Connection& connection) const;

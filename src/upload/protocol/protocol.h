@@ -121,6 +121,13 @@ struct Heartbeat {
   HAUL_FIELDS()
 };
 
+// Ends the effect of Data::is_bulk. It is alone in its TLS record, so that the server can recognize
+// it by the record's size, without decrypting the bulk ranges before it.
+struct EndBulk {
+  HAUL_FIELDS()
+};
+inline constexpr std::size_t kMaxEndBulkRecordSize = 32;
+
 // What one side of a library stream knows. No field is ever taken back.
 struct StreamPosition {
   std::uint64_t input_limit = 0;            // The peer may send the bytes below this offset.
@@ -146,9 +153,10 @@ struct StreamReport {
   HAUL_FIELDS(stream_id, is_known, position, receipt, rejected, is_aborted, idle_interval_ms)
 };
 
-using ClientMessage = std::variant<Hello, JoinPool, Data, ReserveOrdinal, Open, AssignOrdinal,
-                                   Attach, SealUpload, Close, TruckReport, Heartbeat, StreamReport,
-                                   AbandonConnection, Subscribe, DocumentPart, UnknownAlternative>;
+using ClientMessage =
+    std::variant<Hello, JoinPool, Data, ReserveOrdinal, Open, AssignOrdinal, Attach, SealUpload,
+                 Close, TruckReport, Heartbeat, StreamReport, AbandonConnection, Subscribe,
+                 DocumentPart, EndBulk, UnknownAlternative>;
 
 // The last message of a server that ends the session. It has the encoding of base/codec.h in every
 // version.
@@ -193,7 +201,9 @@ struct Progress {
   bool is_blocked = false;             // The server has stopped reading, for flow control.
   bool has_incomplete_record = false;  // The received bytes end inside a TLS record.
   std::uint32_t server_delay_ms = 0;   // How long this pool has waited for the server's storage.
-  HAUL_FIELDS(received_offset, is_repeated, is_blocked, has_incomplete_record, server_delay_ms)
+  bool is_busy = false;                // The server requests bulk ranges; see Data::is_bulk.
+  HAUL_FIELDS(received_offset, is_repeated, is_blocked, has_incomplete_record, server_delay_ms,
+              is_busy)
 };
 
 // The pool may open a handle while it has fewer than `handle_count` open, and one more for an

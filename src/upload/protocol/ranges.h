@@ -5,6 +5,7 @@
 #include <vector>
 
 #include "base/codec.h"
+#include "base/time.h"
 
 namespace haul::upload {
 
@@ -20,6 +21,7 @@ inline constexpr std::size_t kMaxRangeSize = 256 * kKibibyte;
 inline constexpr std::size_t kMaxEncodedRangeSize = 16 * kKibibyte - 64;  // Fits one TLS record.
 // What a sender may send of a byte stream before it has a Window for it.
 inline constexpr std::uint64_t kMaxSpeculativeSize = 256 * kKibibyte;
+inline constexpr Duration kBulkReceiptInterval = 250ms;
 
 enum class Codec : std::uint8_t { kNone, kZstd };
 
@@ -30,7 +32,10 @@ struct Data {
   std::uint32_t size = 0;  // 1 to kMaxRangeSize.
   Codec codec = Codec::kNone;
   std::uint32_t encoded_size = 0;  // 1 to kMaxEncodedRangeSize; unused with Codec::kNone.
-  HAUL_FIELDS(handle, offset, size, codec, encoded_size)
+  // The receiver may delay reading the following records, and their receipts, by up to
+  // kBulkReceiptInterval. Only bulk ranges follow, until EndBulk.
+  bool is_bulk = false;
+  HAUL_FIELDS(handle, offset, size, codec, encoded_size, is_bulk)
 
   [[nodiscard]] std::uint32_t get_payload_size() const {
     return codec == Codec::kNone ? size : encoded_size;

@@ -11,6 +11,13 @@ namespace {
 constexpr Duration kStripedRangeTime = 20ms;
 constexpr Duration kSingleRangeTime = 125ms;
 constexpr double kMinRangeSize = kKibibyte;
+// A striped bulk range may be as long as a single connection's, up to this size.
+constexpr double kMaxStripedBulkRangeSize = 4 * kKibibyte;
+// The end of a stream is never bulk: this size, and this time at the rate of all connections.
+constexpr std::uint64_t kMinBulkRemainingSize = 64 * kKibibyte;
+constexpr Duration kMinBulkRemainingTime = 1s;
+// What the timeouts below already allow between the receipts of a striped connection.
+constexpr Duration kMaxStripedReceiptInterval = 100ms;
 constexpr double kMaxRecordRangeSize = 16 * kKibibyte - 64;  // Leaves room for the Data frame.
 // The rate may collapse after a record is written, and 50 kbit/s must still deliver it within the
 // 2 s failover limit. Only rates at which the processor time matters get full records.
@@ -48,6 +55,11 @@ double RangeScheduler::Connection::predict_delay(std::uint64_t end_position, Dur
 
 double RangeScheduler::Connection::predict_new_delay(std::uint64_t size) const {
   return receipted_bytes == 0 ? to_seconds(get_rtt()) : predict_delay(sent_bytes + size);
+}
+
+Duration RangeScheduler::Connection::get_bulk_delay() const {
+  return receipted_bytes < bulk_end_position ? kBulkReceiptInterval - kMaxStripedReceiptInterval
+                                             : 0s;
 }
 
 std::uint64_t RangeScheduler::Connection::find_acked_position() const {
@@ -111,7 +123,8 @@ void RangeScheduler::update_connections(TimePoint now, std::span<const Connectio
     if (connection == nullptr) connection = &connections_.emplace_back();
     connection->state = state;
     connection->rate.advance_clock(now, !connection->sent_ranges.empty());
-    connection->rate.expire_samples(2 * connection->get_rtt() + kRateHorizon);
+    connection->rate.expire_samples(2 * connection->get_rtt() + kRateHorizon +
+                                    connection->get_bulk_delay());
   }
   std::ranges::sort(connections_, {}, [](const Connection& connection) {
     return std::pair(connection.get_rtt(), connection.state.id);
@@ -186,12 +199,13 @@ void RangeScheduler::fill_connection(TimePoint now, Connection& connection, Rang
         !writer.has_room(id) || (is_striped && connection.state.has_no_path)) {
       return;
     }
-    auto [stream, range] = select_range(now, connection);
+    auto [stream, range, is_bulk] = select_range(now, connection);
     if (stream == nullptr) return;
+    is_bulk &= !awaits_receipt;
     if (awaits_receipt)
       range.end = std::min(range.end, range.begin + static_cast<std::uint64_t>(kMinRangeSize));
     const auto [size, stream_offset, encoded_size, expansion] =
-        writer.write_range(now, id, stream->handle, range);
+        writer.write_range(now, id, stream->handle, range, is_bulk);
     if (size == 0) {
       stream->blocked_turn = turn_;
       continue;
@@ -199,6 +213,7 @@ void RangeScheduler::fill_connection(TimePoint now, Connection& connection, Rang
     const Range sent_range{range.begin, range.begin + size};
     stream->expansion = expansion;
     connection.sent_bytes += encoded_size > 0 ? encoded_size : size;
+    if (is_bulk) connection.bulk_end_position = connection.sent_bytes;
     connection.sent_ranges.push_back(
         {stream->handle, sent_range, connection.sent_bytes, stream_offset, now});
     stream->ranges.record_transmission(sent_range, {id, connection.sent_bytes, now});
@@ -281,8 +296,10 @@ RangeScheduler::Assignment RangeScheduler::select_blocking_range(TimePoint now,
           ? first.time +
                 std::max(connection.get_rtt(), find_connection(first.connection_id)->get_rtt())
           : silence_time + (is_urgent ? 0s : kProxyRepairTime);
-  if (now - std::min(first_flight_time_, due_time) < timeout || !is_eligible(connection, entry) ||
-      flight.find_transmission(connection.state.id) != nullptr) {
+  const Connection& carrier = *find_connection(first.connection_id);
+  const Duration bulk_delay = carrier.is_failing() ? 0s : carrier.get_bulk_delay();
+  if (now - std::min(first_flight_time_, due_time) < timeout + bulk_delay ||
+      !is_eligible(connection, entry) || flight.find_transmission(connection.state.id) != nullptr) {
     return {};
   }
   return make_assignment(connection, entry.second, {offset, flight.end});
@@ -306,7 +323,8 @@ RangeScheduler::Assignment RangeScheduler::select_unsent_range(Connection& conne
       connection.limit = stream.blocked_turn == turn_ ? SendLimit::kSource : SendLimit::kPriority;
       continue;
     }
-    const Assignment assignment = make_assignment(connection, stream, *range);
+    const Assignment assignment =
+        make_assignment(connection, stream, *range, is_bulk_stream(connection, entry));
     if (assignment.stream == nullptr) {
       connection.limit = SendLimit::kServer;
     } else if (stream.ranges.count_assignable_bytes() > 0 &&
@@ -357,16 +375,37 @@ bool RangeScheduler::has_probably_arrived(const Connection& connection,
 }
 
 RangeScheduler::Assignment RangeScheduler::make_assignment(const Connection& connection,
-                                                           Stream& stream, Range range) const {
+                                                           Stream& stream, Range range,
+                                                           bool is_bulk) const {
   const Duration range_time = connections_.size() > 1 ? kStripedRangeTime : kSingleRangeTime;
   const double rate = connection.rate.get_bytes_per_second();
+  const double min_size = is_bulk ? std::clamp(rate * to_seconds(kSingleRangeTime), kMinRangeSize,
+                                               kMaxStripedBulkRangeSize)
+                                  : kMinRangeSize;
   const double size =
-      std::clamp(rate * to_seconds(range_time), kMinRangeSize,
+      std::clamp(rate * to_seconds(range_time), min_size,
                  rate < kMinFullRecordRate ? kMaxSlowRangeSize : kMaxRecordRangeSize);
   range.end =
       std::min(range.end, range.begin + static_cast<std::uint64_t>(size * stream.expansion));
   range = stream.ranges.fit_credit(range, connection.state.id);
-  return {range.size() > 0 ? &stream : nullptr, range};
+  return {range.size() > 0 ? &stream : nullptr, range, is_bulk};
+}
+
+bool RangeScheduler::is_bulk_stream(const Connection& connection,
+                                    const Streams::value_type& entry) const {
+  const auto& [rank, stream] = entry;
+  if (!connection.state.is_server_busy || rank.priority > 0 || rank.group == 0 ||
+      connection.receipted_bytes < kMeasuredSize) {
+    return false;
+  }
+  double rate = 0;
+  for (const Connection& other : connections_) {
+    if (other.is_failing()) return false;
+    rate += other.rate.get_bytes_per_second();
+  }
+  const std::uint64_t remaining_size = stream.ranges.count_unsent_bytes();
+  return remaining_size >= kMinBulkRemainingSize &&
+         static_cast<double>(remaining_size) >= rate * to_seconds(kMinBulkRemainingTime);
 }
 
 bool RangeScheduler::is_eligible(const Connection& connection,

@@ -39,11 +39,12 @@ struct ConnectionState {
   Duration min_rtt{};              // As the transport measures it, so possibly only to a proxy.
   std::uint64_t acked_offset = 0;  // Of the transport's stream. Any middlebox can forge it.
   bool may_have_proxy = false;
-  bool is_stalled = false;    // Takes only probe ranges, and its ranges are copied.
-  bool has_no_path = false;   // Takes no range. The transport gets no answer at present.
-  bool is_draining = false;   // Takes no range.
-  bool is_backup = false;     // Takes new ranges only while no other does.
-  Priority min_priority = 0;  // See StreamRank::get_link_priority().
+  bool is_stalled = false;      // Takes only probe ranges, and its ranges are copied.
+  bool has_no_path = false;     // Takes no range. The transport gets no answer at present.
+  bool is_draining = false;     // Takes no range.
+  bool is_backup = false;       // Takes new ranges only while no other does.
+  Priority min_priority = 0;    // See StreamRank::get_link_priority().
+  bool is_server_busy = false;  // May take bulk ranges.
 };
 
 class RangeWriter {
@@ -57,8 +58,9 @@ class RangeWriter {
 
   // Few bytes are unsent in the connection's transport.
   virtual bool has_room(ConnectionId id) = 0;
-  // Must not add or remove a stream.
-  virtual Result write_range(TimePoint now, ConnectionId id, Handle handle, Range range) = 0;
+  // Must not add or remove a stream. See Data::is_bulk.
+  virtual Result write_range(TimePoint now, ConnectionId id, Handle handle, Range range,
+                             bool is_bulk) = 0;
 
  protected:
   ~RangeWriter() = default;
@@ -125,6 +127,7 @@ class RangeScheduler {
     // The `sent_bytes` that have arrived. Another connection's receipt can show it first.
     std::uint64_t delivered_bytes = 0;
     TimePoint delivery_time;
+    std::uint64_t bulk_end_position = 0;  // The `sent_bytes` after the last bulk range.
     std::uint64_t proxy_limit_position = 0;
     TimePoint proxy_full_time = kNever;
     DeliveryRate rate;
@@ -139,6 +142,8 @@ class RangeScheduler {
     [[nodiscard]] Duration get_rtt() const {
       return std::max(state.min_rtt, min_receipt_delay.value_or(0s));
     }
+    // How much later than usual the next receipt may arrive, because of bulk ranges.
+    [[nodiscard]] Duration get_bulk_delay() const;
     // Seconds until the receipt for `end_position`, which was sent `age` ago.
     [[nodiscard]] double predict_delay(std::uint64_t end_position, Duration age = {}) const;
     // The same for `size` further bytes. Optimistic until the first receipt.
@@ -153,6 +158,7 @@ class RangeScheduler {
   struct Assignment {
     Stream* stream = nullptr;  // Null if there is none.
     Range range;
+    bool is_bulk = false;
   };
 
   Connection* find_connection(ConnectionId id);
@@ -170,7 +176,11 @@ class RangeScheduler {
   // The flight is acknowledged, and `connection` has no later receipt that would show it missing.
   [[nodiscard]] bool has_probably_arrived(const Connection& connection,
                                           const OutgoingStream::Flight& flight) const;
-  Assignment make_assignment(const Connection& connection, Stream& stream, Range range) const;
+  Assignment make_assignment(const Connection& connection, Stream& stream, Range range,
+                             bool is_bulk = false) const;
+  // A delayed receipt of the stream's next range would not delay the stream's completion.
+  [[nodiscard]] bool is_bulk_stream(const Connection& connection,
+                                    const Streams::value_type& entry) const;
   [[nodiscard]] bool is_eligible(const Connection& connection,
                                  const Streams::value_type& entry) const;
   // The connection has not measured its link yet, and may have to replace another. Whatever it

@@ -59,7 +59,7 @@ class Transfer final : private RangeWriter {
 
   bool has_room(ConnectionId id) override { return links.at(id).idle_time < now_ + 10ms; }
 
-  Result write_range(TimePoint, ConnectionId id, Handle, Range range) override {
+  Result write_range(TimePoint, ConnectionId id, Handle, Range range, bool) override {
     Link& link = links.at(id);
     link.idle_time = std::max(link.idle_time, now_) +
                      from_seconds(static_cast<double>(range.size()) / link.bytes_per_second);

@@ -35,6 +35,9 @@ constexpr Duration kRedirectionInterval = 5s;         // A truck tries for this 
 constexpr Duration kMultipathProgressInterval = 250ms;
 constexpr Duration kStripedProgressInterval = 50ms;
 constexpr Duration kBusyStripedProgressInterval = 100ms;
+static_assert(kBulkReceiptInterval == kMultipathProgressInterval, "see Progress::is_repeated");
+// Half of the smallest receive window, so that deferred reads do not limit the sender.
+constexpr std::size_t kMaxDeferredSize = 16 * kKibibyte;
 
 Duration get_first_path_rtt(const mptcp::Stream& stream) {
   const std::vector<mptcp::PathStatus> paths = stream.get_status().paths;
@@ -65,15 +68,35 @@ void ServerSession::mark_ready() {
 
 void ServerSession::handle_stream_event(TimePoint, mptcp::Stream& stream) {
   needs_progress_timer_ |= is_authenticated_ && stream.get_readable_size() > 0;
-  mark_ready();
+  if (!defer_read(stream)) mark_ready();
+}
+
+bool ServerSession::defer_read(const mptcp::Stream& stream) {
+  const std::size_t readable_size = stream.get_readable_size();
+  if (!is_bulk_ || !progress_interval_ || readable_size == 0 || readable_size >= kMaxDeferredSize ||
+      stream.get_state() != mptcp::StreamState::kEstablished || stream.has_peer_finished()) {
+    return false;
+  }
+  while (const std::optional<std::size_t> size = tls_.find_record_size(deferred_size_)) {
+    if (*size <= kMaxEndBulkRecordSize) return false;
+    deferred_size_ += *size;
+  }
+  return true;
 }
 
 void ServerSession::process(TimePoint now) {
   is_ready_ = false;
   if (has_ended_) return;
   is_authenticated_ ? tls_.process() : advance_handshake(now);
+  deferred_size_ = 0;
+  const std::uint64_t prior_unreleased_bytes = unreleased_bytes_;
   bool has_input = is_authenticated_;
   while (has_input && !has_ended_ && !is_blocked()) has_input = read_records(now);
+  // Otherwise the receipt of the deferred ranges would wait for another interval.
+  if (is_bulk_ && is_progress_due_ && unreleased_bytes_ > prior_unreleased_bytes &&
+      !std::exchange(awaits_receipt_, true)) {
+    is_progress_due_ = false;
+  }
   if (!has_hello_) check_incomplete_handshake(now);
   if (has_input) block_time_ = std::min(block_time_, now);
   if (delayed_report_) deliver_report(now);
@@ -248,6 +271,8 @@ Expected<> ServerSession::handle_message(TimePoint now, ClientMessage message, I
     } else if constexpr (std::same_as<Body, DocumentPart>) {
       if (body.stamp) body.stamp->clamp_time();
       return get_documents().handle_part(body, shard_.config.max_document_bytes, output_);
+    } else if constexpr (std::same_as<Body, EndBulk>) {
+      is_bulk_ = false;
     } else if constexpr (std::same_as<Body, Heartbeat>) {
       if (shard_.hooks.handle_heartbeat) shard_.hooks.handle_heartbeat(tls_.get_peer().name);
       if (documents_) documents_->compare_stamp(std::nullopt, output_);
@@ -292,6 +317,7 @@ Expected<> ServerSession::handle_data(const Data& data) {
   }
   shard_.counters.payload_bytes += data.get_payload_size();
   pending_data_ = data;
+  is_bulk_ = data.is_bulk;
   return {};
 }
 
@@ -338,8 +364,10 @@ void ServerSession::handle_output(const SessionOutput& output) {
   had_handles_ |= has_handles_;
   storage_wait_time_ = output.storage_wait_time;
   // The first receipt of a striped pool does not wait for a timer of the longer interval.
-  is_progress_due_ |= output.is_receipt_urgent || receipts_.is_due() ||
-                      (output.is_striped && progress_interval_ == kMultipathProgressInterval);
+  is_progress_due_ |=
+      output.is_receipt_urgent || receipts_.is_due() ||
+      (awaits_receipt_ && output.processed_bytes > 0) ||
+      (output.is_striped && !is_bulk_ && progress_interval_ == kMultipathProgressInterval);
   is_striped_ = output.is_striped;
   needs_progress_timer_ |= has_handles_ || output.processed_bytes > 0;
   // Most outputs only add to the next receipt.
@@ -352,6 +380,7 @@ void ServerSession::handle_output(const SessionOutput& output) {
 
 Duration ServerSession::select_progress_interval() const {
   if (is_multipath_ && !is_striped_) return kMultipathProgressInterval;
+  if (is_bulk_) return kBulkReceiptInterval;
   return shard_.is_busy() ? kBusyStripedProgressInterval : kStripedProgressInterval;
 }
 
@@ -369,7 +398,7 @@ void ServerSession::handle_progress_timer() {
 }
 
 void ServerSession::send_progress(TimePoint now) {
-  is_progress_due_ = false;
+  is_progress_due_ = awaits_receipt_ = false;
   const mptcp::StreamStatus status = stream_->get_offsets();
   is_multipath_ = status.is_multipath;
   const std::uint64_t unacked_bytes = count_unacked_bytes(status);
@@ -403,7 +432,8 @@ void ServerSession::send_progress(TimePoint now) {
       .is_repeated = is_repeated,
       .is_blocked = has_unread_records,
       .has_incomplete_record = !has_unread_records && tls_.get_incomplete_record_offset(),
-      .server_delay_ms = static_cast<std::uint32_t>(get_avoidable_delay(now - wait_time) / 1ms)});
+      .server_delay_ms = static_cast<std::uint32_t>(get_avoidable_delay(now - wait_time) / 1ms),
+      .is_busy = shard_.is_busy()});
 }
 
 bool ServerSession::take_memory_wait() {

@@ -32,7 +32,8 @@ struct Shard {
   std::size_t document_bytes = 0;
   std::size_t active_session_count = 0;  // Those with a progress timer.
 
-  // Striped sessions then send fewer receipts. See journal/packet-thread-cost.md.
+  // Striped sessions then send fewer receipts, and trucks send bulk ranges. See
+  // journal/packet-thread-cost.md and journal/bulk-ranges.md.
   [[nodiscard]] bool is_busy() const { return active_session_count >= config.busy_session_count; }
   [[nodiscard]] bool is_memory_exhausted() const {
     return counters.unreleased_bytes >= config.max_unreleased_bytes;
@@ -76,6 +77,8 @@ class ServerSession final : private mptcp::StreamObserver {
   using Inputs = std::vector<SessionInput>;
 
   void handle_stream_event(TimePoint now, mptcp::Stream& stream) override;
+  // Returns true if the unread records are bulk ranges that can wait for the progress timer.
+  bool defer_read(const mptcp::Stream& stream);
   void advance_handshake(TimePoint now);
   void check_incomplete_handshake(TimePoint now);
   void finish_handshake();
@@ -130,6 +133,7 @@ class ServerSession final : private mptcp::StreamObserver {
   TimePoint incomplete_time_ = kNever;  // Since when a message before the Hello has lacked bytes.
   TimePoint block_time_ = kNever;       // Since when flow control has prevented every read.
   TimePoint next_report_time_ = TimePoint::min();
+  std::uint32_t deferred_size_ = 0;  // Of the unread records whose headers defer_read() has seen.
   std::uint32_t small_message_count_ = 0;  // Since the last progress timer.
   bool is_ready_ = false;
   bool is_authenticated_ = false;
@@ -139,7 +143,9 @@ class ServerSession final : private mptcp::StreamObserver {
   bool has_handles_ = false;
   bool is_striped_ = false;
   bool is_multipath_ = false;
+  bool is_bulk_ = false;  // Of the last Data, until EndBulk.
   bool is_progress_due_ = false;
+  bool awaits_receipt_ = false;  // A due Progress waits for the pool's next output.
   bool needs_progress_timer_ = false;
   bool is_waiting_for_memory_ = false;
   bool has_ended_ = false;

@@ -101,6 +101,36 @@ TEST_F(ServerTest, EndsASessionThatBreaksTheProtocolAndClosesItsWriters) {
   EXPECT_EQ(servers_[0].ingest->get_writer_count(), 0U);
 }
 
+TEST_F(ServerTest, DefersBulkRangesUntilTheTimerOrAnyOtherMessage) {
+  start_one_path();
+  send_messages({make_open(1, 1'000'000)});
+  const Buffer payload(1000);
+  std::uint64_t offset = 0;
+  // Returns the size of the ranges that the server has not read after two round trips.
+  const auto send_next_range = [&](bool is_bulk) {
+    sessions_[0]->send_range(
+        now_, {.handle = 1, .offset = offset, .size = 1000, .is_bulk = is_bulk}, payload);
+    offset += payload.size();
+    run_until(get_time() + 20ms);
+    return offset - get_counters().payload_bytes;
+  };
+  const std::size_t progress_count = find_messages<Progress>().size();
+  run_until(5s, [&] { return find_messages<Progress>().size() > progress_count; });
+
+  EXPECT_EQ(send_next_range(true), 0U);
+  EXPECT_EQ(send_next_range(true), 1000U);
+  EXPECT_EQ(send_next_range(false), 0U);
+  EXPECT_EQ(send_next_range(true), 0U);
+  EXPECT_EQ(send_next_range(true), 1000U);
+  sessions_[0]->queue_message(make_open(2, 10, "small"));
+  EXPECT_EQ(send_next_range(true), 0U);
+  EXPECT_EQ(get_counters().open_upload_count, 2U);
+
+  EXPECT_EQ(send_next_range(true), 1000U);
+  run_until(get_time() + kBulkReceiptInterval - 100ms);
+  EXPECT_EQ(find_messages<Receipt>().back().processed_bytes, offset);
+}
+
 TEST_F(ServerTest, SkipsNoPrefixThatTheTruckHasNotChecked) {
   start_one_path();
   send_messages({make_open(1)});
