@@ -2,8 +2,10 @@
 
 import concurrent.futures
 import ctypes
+import fcntl
 import json
 import os
+import re
 import shutil
 import stat
 import tempfile
@@ -23,6 +25,7 @@ from test_fleet_control import ON_REQUEST, make_agent
 LABELS = {"Trip": "T-991", "note": 'a,b "ö" <i> 5%'}
 LABEL_ARGUMENTS = [f"--label={key}={value}" for key, value in LABELS.items()]
 UNMETERED_ONLY = '[[rule]]\npattern = "*.raw"\nlinks = "unmetered_only"\n'
+STAGED_FILE_NAME = ".haul-submission"
 FOLLOW = '[[rule]]\npattern = "*.log"\nfollow = true\n'
 
 
@@ -244,3 +247,41 @@ def test_max_age_counts_run_time_and_no_date(testbed):
     agent.config_path.write_text('[[rule]]\npattern = "*"\nmax_age = "1d"\n')
     result = testbed.run_haul("config", "check", "agent", agent.config_path)
     assert result.returncode == 2 and "needs expendable" in result.stderr
+
+
+def test_a_file_with_the_path_and_date_of_another_gets_its_own_max_age(testbed):
+    agent = start_agent(
+        testbed, '[[rule]]\npattern = "*"\non_request = true\nexpendable = true\nmax_age = "6s"\n')
+
+    def put_clip(text):
+        path = testbed.make_path("clip")
+        path.write_text(text)
+        os.utime(path, (315_532_800,) * 2)
+        path.rename(agent.spool / "clip")
+
+    put_clip("old")
+    agent.wait_for_log("for rule.max_age")
+    start_time = time.monotonic()
+    put_clip("a new recording")
+    agent.wait_for_log("size=15 for rule.max_age")
+    assert time.monotonic() - start_time >= 6
+
+
+def test_submit_leaves_a_file_that_replaces_the_source_during_the_copy(testbed):
+    agent = start_agent(testbed)
+    directory = Path(testbed.enter_context(tempfile.TemporaryDirectory(dir="/dev/shm")))
+    source, successor = directory / "clip", directory / "next"
+    sha256 = write_random_file(source, 100_000, 0)
+    successor.write_text("the next recording")
+    staged_path = agent.spool / STAGED_FILE_NAME
+    with staged_path.open("w") as staged_file:
+        fcntl.flock(staged_file, fcntl.LOCK_EX)
+        process = testbed.start_haul("agent", "submit", "--state-dir", agent.state_directory,
+                                     source, "--wait")
+        pattern = re.compile(rf"-> FLOCK .* {process.pid} ")
+        wait_until(lambda: pattern.search(Path("/proc/locks").read_text()),
+                   "the wait for the staged file")
+        successor.rename(source)
+    assert process.wait() == 0
+    assert os.listdir(directory) == ["clip"] and source.read_text() == "the next recording"
+    assert agent.list_complete_hashes() == [sha256]

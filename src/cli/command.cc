@@ -21,6 +21,12 @@ SocketAddress parse_address_option(const std::string& name, const std::string& t
   return *address;
 }
 
+// CLI11 would read "010" as an octal number.
+std::string remove_leading_zeros(std::string text) {
+  while (text.size() > 1 && text[0] == '0' && text[1] >= '0' && text[1] <= '9') text.erase(0, 1);
+  return text;
+}
+
 // Binds each alternative of OptionTarget to a CLI11 option.
 struct OptionBinder {
   CLI::App& application;
@@ -76,6 +82,7 @@ struct OptionBinder {
       const auto assign = [target](const Value& value) { *target = value; };
       CLI::Option* option = application.add_option_function<Value>(name, assign, description);
       if constexpr (std::is_unsigned_v<Value>) {
+        option->transform(remove_leading_zeros);
         option->check(CLI::Validator(CLI::NonNegativeNumber).description(""));
       }
       return option;

@@ -152,6 +152,29 @@ Expected<> copy_into_spool(const OpenFile& source, const std::string& source_nam
                                     : is_renamed.error());
 }
 
+// Leaves a file that has replaced `source` at `path`. Only a rename takes a name atomically, so the
+// final comparison follows one.
+Expected<> remove_source(const OpenFile& source, const std::filesystem::path& path) {
+  const auto is_source = [&](const std::filesystem::path& name) {
+    const auto stat = upload::read_stat_at(AT_FDCWD, name.c_str(), name);
+    return stat && *stat && is_same_file(**stat, source.stat);
+  };
+  if (!is_source(path)) return {};
+  if (!is_unmodified(read_stat(source.descriptor, path).value_or(FileStat{}), source.stat))
+    return make_error(ErrorCause::kFailed,
+                      "the spool has the file, but {:?} has changed since and remains",
+                      path.native());
+  const std::filesystem::path private_path =
+      path.parent_path() / fmt::format(".haul-submitted-{}-{}", ::getpid(), source.stat.inode);
+  const bool is_renamed = ::rename(path.c_str(), private_path.c_str()) == 0;
+  if (is_renamed && (is_source(private_path) ? ::unlink(private_path.c_str())
+                                             : ::renameat2(AT_FDCWD, private_path.c_str(), AT_FDCWD,
+                                                           path.c_str(), RENAME_NOREPLACE)) == 0)
+    return {};
+  return make_system_error(ErrorCause::kFailed, "the spool has the file, but {:?} remains",
+                           (is_renamed ? private_path : path).native());
+}
+
 }  // namespace
 
 Expected<> move_file(const std::filesystem::path& source_path, const MoveTarget& target,
@@ -175,7 +198,8 @@ Expected<> move_file(const std::filesystem::path& source_path, const MoveTarget&
   if (needs_copy) HAUL_TRY(copy_into_spool(*source, path, *directory, target, announce));
   is_moved = true;
   if (::fsync(directory->get()) != 0) return make_file_error("sync the directory of", target.path);
-  if ((needs_copy && ::unlink(path.c_str()) != 0) || !sync_directory(path.parent_path()))
+  if (needs_copy) HAUL_TRY(remove_source(*source, path));
+  if (!sync_directory(path.parent_path()))
     return make_system_error(ErrorCause::kFailed, "the spool has the file, but {:?} may remain",
                              path.native());
   return {};

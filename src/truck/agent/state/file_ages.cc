@@ -74,12 +74,15 @@ Duration compute_observed_age(StateStore& store, const std::string& path, const 
   const auto entry = observations.find(path);
   const bool is_recorded = entry != observations.end() &&
                            entry->second.modification_time_ns == stat.modification_time_ns;
-  if (is_recorded && entry->second.expiry_start_ms)
+  if (is_recorded && entry->second.expiry_start_ms && entry->second.size == stat.size &&
+      entry->second.birth_time_ns == stat.birth_time_ns)
     return run_time - 1ms * *entry->second.expiry_start_ms;
   FirstObservation observation =
       is_recorded ? entry->second
                   : FirstObservation{path, stat.modification_time_ns, run_time / 1ms};
   observation.expiry_start_ms = run_time / 1ms + 1;
+  observation.size = stat.size;
+  observation.birth_time_ns = stat.birth_time_ns;
   store.put_first_observation(observation);
   return {};
 }

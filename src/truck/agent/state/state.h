@@ -63,8 +63,12 @@ struct FirstObservation {
   // A server has shown the clock that dated the file to be slow, so the date never tells its age.
   bool has_slow_date = false;
   std::optional<std::int64_t> expiry_start_ms;  // In run time; see compute_observed_age().
+  // Of the file that `expiry_start_ms` concerns. FAT changes its inode numbers at every mount.
+  std::uint64_t size = 0;
+  std::int64_t birth_time_ns = 0;
 
-  HAUL_FIELDS(path, modification_time_ns, run_time_ms, unix_seconds, has_slow_date, expiry_start_ms)
+  HAUL_FIELDS(path, modification_time_ns, run_time_ms, unix_seconds, has_slow_date, expiry_start_ms,
+              size, birth_time_ns)
   bool operator==(const FirstObservation&) const = default;
 };
 

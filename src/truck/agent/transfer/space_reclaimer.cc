@@ -202,6 +202,7 @@ void SpaceReclaimer::drop_file(const Candidate& file, std::string_view setting) 
 void SpaceReclaimer::record_drop(const std::string& path, std::uint64_t size,
                                  std::string_view setting) {
   spdlog::warn("deleted the unsaved file {:?} size={} for {}", path, size, setting);
+  context_.store.erase_first_observation(path);
   TruckState& truck = context_.store.edit_truck_state();
   ++truck.dropped_file_count;
   truck.dropped_bytes += size;
