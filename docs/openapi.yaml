@@ -635,6 +635,7 @@ components:
         recording_start_time: {type: [string, "null"], format: date-time, description: "If unknown, 15 minutes before the end."}
         recording_start_known: {type: boolean, description: Only if true.}
         modification_time: {type: [string, "null"], format: date-time, description: "On the truck; for a file that has grown since its upload opened, at least append_time."}
+        highest_modification_time: {type: string, format: date-time, description: "Only if another attempt had a later time, which holds then match. In 2262 if that time is unknown."}
         completion_time: {type: [string, "null"], format: date-time}
         append_time: {type: string, format: date-time, description: When a server stored the last byte of an incomplete version.}
         root_number: {type: integer, description: "With changed_since or after_root: the first catalog root that has its completion."}

@@ -40,6 +40,22 @@ A write reserves its revision first. Otherwise the manifest of a failed `retenti
 The system test found that servers stored an estimate for an unknown start, 15 minutes before the end, so a hold with `--until` missed a longer
 recording. The record now says that its start is estimated.
 
+## The range that a hold matches only grows
+
+A hold first matched the modification time of the latest save. An independent test sent a held file again with a time one hour earlier, as a FAT card shows it in
+another time zone, and `remove` then succeeded. So a truck's key could end a hold. The truck and the name are in the key, and the start was already a minimum, but two more
+changes had the same effect: a later attempt supplied an end, or a start, that had been unknown, as in each record of 0.1 and the start in each of 0.2.1.
+
+| Option | Result |
+|---|---|
+| Keep the first modification time | `get` and `list` must show the latest save's |
+| Store the highest end in every record | More bytes in every record, and merging would change each older record |
+| **Store it only when the other fields do not imply it** | Chosen. `get_highest_end_ns()` is a maximum, so the merge stays associative, and segments, manifests and rebuilds need no change |
+
+The list has it as `highest_modification_time`, since `erase` and `retention` preview holds in the client. `list --since` still filters by the latest save.
+The range outlives a tombstone, so a file that is removed and sent again can be held for its earlier time. An unfinished version still leaves a hold
+when it completes, if every time that it ever declared precedes the range.
+
 ## The four wrong answers
 
 | Before | Now |
@@ -56,7 +72,6 @@ Resuming on every loss after a refusal was the first idea. It would delete an al
 - While the archive is down, an exported version stays listed until the replicas can decide; 0.2.1 hid it at once. `ObjectOfARemovedAttemptIsNoCopy` used that to
   get a tombstone without a purge, and now fails the purge directly. `TombstoneCoversOnlyTheAttemptsThatItSaw` now drops only the tombstone's messages.
 - A version without a manifest is decided in the index alone, so that an outage does not keep the disks full, and so is any version while the archive is full. An executor
-  that is paused across a restore of all replicas could then still commit its tombstone.
+  that is paused across a restore of all replicas could then [still commit its tombstone](bugs/delayed_tombstone_ignores_hold_after_restore.md).
 - A DELETE whose reply was lost can outlast a lock and then a new hold. No protocol can recall it.
-- A hold matches the times of the latest save. Sending the same bytes again with an earlier modification time can move a version out of a range.
 - `hold add` lists the truck's matching versions within one request.

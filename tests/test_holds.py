@@ -17,6 +17,8 @@ from harness.export_targets import DirectoryTarget
 from harness.ingest_tier import IngestTier, list_uploads
 from harness.policy import add_hold, list_holds, rebuild_from_archive, remove_upload
 from harness.s3_proxy import S3Proxy
+from test_archive_identity import wait_for_archive_check
+from test_catalog import SETTINGS, START_SECONDS, start_tier
 
 DAY_S = 86_400
 
@@ -68,6 +70,34 @@ def test_time_range_covers_a_recording_whose_start_is_unknown(testbed):
     run_erase(tier.servers[0], "--truck", "truck-1", "--yes", expected_exit_code=1)
     assert list_names(tier.servers[0]) == held
     assert [name for _, name in held] == ["inside", "unknown-start"]
+
+
+@pytest.mark.parametrize("is_cataloged", [False, True])
+def test_version_stays_held_when_it_is_sent_again_with_an_earlier_time(testbed, is_cataloged):
+    _, tier = start_tier(testbed, 3, SETTINGS if is_cataloged else "")
+    server = tier.servers[0]
+    held_path, untimed_path, early_path = write_files(testbed, {"a": 10, "b": 20, "c": 30})
+
+    def send_with_times(*unix_seconds):
+        for path, modification_seconds in zip([held_path, untimed_path, early_path], unix_seconds):
+            os.utime(path, (modification_seconds,) * 2)
+        tier.send_files([held_path, untimed_path, early_path])
+        if is_cataloged:
+            tier.wait_for_metric("cataloged_uploads", 3 * len(tier.servers))
+            tier.wait_for_metric("exported_uploads", 0)
+
+    earlier_seconds = START_SECONDS - DAY_S
+    send_with_times(START_SECONDS, 0, earlier_seconds)
+    assert add_hold(server, "range", "--since", START_SECONDS - 60)["version_count"] == 2
+    send_with_times(earlier_seconds, earlier_seconds, earlier_seconds)
+    if is_cataloged:
+        rebuild_from_archive(tier)
+        wait_for_archive_check(tier)
+    lines, _ = run_erase(server, "--truck", "truck-1", "--dry-run")
+    assert [line.get("cases") for line in lines] == [["range"], ["range"], None]
+    uploads = list_uploads(server)
+    assert len({upload["modification_time"] for upload in uploads}) == 1
+    assert [remove_upload(server, upload).returncode for upload in uploads] == [1, 1, 0]
 
 
 def test_api_and_bad_input(testbed):

@@ -31,6 +31,7 @@ Expected<> read_entry(const Json& upload, catalog::CatalogEntry& entry) {
     return parse_time(upload.at(name).get<std::string>()).value_or(absl::UnixEpoch());
   };
   entry.modification_time_ns = absl::ToUnixNanos(read_time("modification_time"));
+  entry.highest_end_ns = absl::ToUnixNanos(read_time("highest_modification_time"));
   if (upload.contains("recording_start_known")) {
     entry.recording_start_ns = absl::ToUnixNanos(read_time("recording_start_time"));
   }

@@ -64,6 +64,9 @@ void add_upload(JsonWriter& json, const catalog::CatalogEntry& entry) {
   json.add_time("recording_start_time", absl::FromUnixNanos(entry.estimate_recording_start_ns()));
   if (entry.has_known_start()) json.add_flag("recording_start_known", true);
   json.add_time("modification_time", absl::FromUnixNanos(entry.modification_time_ns));
+  if (entry.highest_end_ns != 0) {
+    json.add_time("highest_modification_time", absl::FromUnixNanos(entry.highest_end_ns));
+  }
   json.add_unix_time("completion_time", entry.is_replicated ? entry.completion_unix_seconds : 0);
   if (entry.append_unix_seconds != 0) json.add_unix_time("append_time", entry.append_unix_seconds);
   if (entry.root_number != 0) json.add_number("root_number", entry.root_number);

@@ -57,6 +57,9 @@ CatalogEntry make_catalog_entry(const upload::VersionKey& key, const storage::Up
           std::max(entry.modification_time_ns, append.unix_seconds * 1'000'000'000);
     }
   }
+  if (entry.modification_time_ns != 0 && state.get_highest_end_ns() > entry.modification_time_ns) {
+    entry.highest_end_ns = state.get_highest_end_ns();
+  }
   if (object != nullptr && !(object->is_partial && entry.is_complete())) {
     entry.export_key = object->key;
   }

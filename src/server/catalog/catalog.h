@@ -47,6 +47,8 @@ struct CatalogEntry {
   bool is_being_removed = false;           // Its objects may already be deleted. See RemovalIntent.
   upload::Labels labels;
   bool is_start_estimated = false;  // As in UploadState.
+  // UploadState::get_highest_end_ns() if it exceeds a known modification_time_ns, and otherwise 0.
+  std::int64_t highest_end_ns = 0;
 
   [[nodiscard]] bool is_complete() const { return completion_sequence > 0; }
   [[nodiscard]] SaveTime get_save_time() const {

@@ -26,7 +26,7 @@ struct StoredRules {
 
 bool Hold::covers_version(const CatalogEntry& entry) const {
   if (entry.key.truck != truck || !entry.key.name.starts_with(name_prefix)) return false;
-  const std::int64_t end_ns = entry.modification_time_ns;
+  const std::int64_t end_ns = std::max(entry.modification_time_ns, entry.highest_end_ns);
   const bool has_end = end_ns != 0 && (entry.is_complete() || entry.is_removed);
   return !(since_ns && has_end && end_ns < *since_ns) &&
          !(until_ns && entry.has_known_start() && entry.recording_start_ns > *until_ns);

@@ -129,6 +129,18 @@ PolicyState merge_policies(const PolicyState& left, const PolicyState& right) {
   return merged;
 }
 
+// The range that holds match only grows. An unknown start or end stays unknown.
+void keep_recording_range(UploadState& merged, const UploadState& left, const UploadState& right) {
+  const std::int64_t implied_end_ns = merged.get_highest_end_ns();
+  for (const UploadState* state : {&left, &right}) {
+    const std::int64_t end_ns = state->get_highest_end_ns();
+    if (end_ns > std::max(implied_end_ns, merged.superseded_end_ns))
+      merged.superseded_end_ns = end_ns;
+    if (end_ns > 0 && state->recording_start_ns == 0 && merged.recording_start_ns != 0)
+      merged.is_start_estimated = true;
+  }
+}
+
 }  // namespace
 
 const Completion* UploadState::find_completion(const Attempt& attempt) const {
@@ -167,6 +179,11 @@ upload::Ordinal UploadState::get_highest_ordinal() const {
     highest = std::max(highest, completion.attempt.ordinal);
   }
   return highest;
+}
+
+std::int64_t UploadState::get_highest_end_ns() const {
+  if (expected_sha256 && modification_time_ns <= 0) return INT64_MAX;
+  return std::max({superseded_end_ns, modification_time_ns, get_saved_modification_time_ns()});
 }
 
 upload::Ordinal UploadState::get_lowest_ordinal() const {
@@ -277,6 +294,7 @@ UploadState merge_states(const UploadState& left, const UploadState& right) {
   normalize_completions(merged.completions);
   keep_archived_times(merged, left, right);
   keep_saved_modification_time(merged, left, right);
+  keep_recording_range(merged, left, right);
   // The replicas' clocks differ, and their states of a completed version should not.
   if (!merged.completions.empty() &&
       merged.last_append.attempt <= merged.completions.back().attempt) {

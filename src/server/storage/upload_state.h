@@ -207,6 +207,8 @@ struct UploadState {
   PolicyState policy;               // Only under a key for which is_policy_key().
   bool is_start_estimated = false;  // Some attempt did not know recording_start_ns.
   std::optional<CatalogRoot> catalog_root;  // Only under a key from make_root_key().
+  // The value of get_highest_end_ns() if the other fields do not imply it, and otherwise 0.
+  std::int64_t superseded_end_ns = 0;
 
   [[nodiscard]] bool is_covered(const Attempt& attempt) const { return attempt <= removed_attempt; }
   // A replica acknowledges nothing further for `attempt`, whose truck must start another.
@@ -242,6 +244,8 @@ struct UploadState {
   [[nodiscard]] std::int64_t get_saved_modification_time_ns() const {
     return saved_modification_time_ns.value_or(modification_time_ns);
   }
+  // The highest modification time of any attempt. INT64_MAX if one declared a hash without a time.
+  [[nodiscard]] std::int64_t get_highest_end_ns() const;
   [[nodiscard]] upload::Labels get_labels() const {
     return declared_labels ? declared_labels->labels : upload::Labels();
   }
@@ -275,7 +279,7 @@ struct UploadState {
               reserved_ordinal, archived_attempt, purged_attempt, manifest, fenced_attempt,
               last_append, saved_modification_time_ns, former_holders, recording_start_ns,
               removal_intent, declared_labels, notified_removal, policy, is_start_estimated,
-              catalog_root)
+              catalog_root, superseded_end_ns)
   bool operator==(const UploadState&) const = default;
 };
 

@@ -13,6 +13,9 @@ UploadState draw_state(RandomSource& random) {
   const auto draw_attempt = [&] { return Attempt{{random.draw_below(4)}, random.draw_below(3)}; };
   UploadState state{.latest_attempt = draw_attempt(), .expected_size = random.draw_below(3)};
   state.fenced_attempt = draw_attempt();
+  state.recording_start_ns = random.draw_u32() % 3;
+  state.superseded_end_ns = random.draw_u32() % 3;
+  if (random.draw_bool(0.2)) state.expected_sha256 = Sha256Digest{};
   const auto draw_order = [&] {
     return RemovalOrder{random.draw_below(3), static_cast<RemovalVerdict>(random.draw_below(5)),
                         draw_attempt()};
@@ -52,6 +55,29 @@ TEST(UploadStateTest, MergeIsCommutativeAssociativeAndIdempotent) {
               merge_states(states[0], merge_states(states[1], states[2])));
     ASSERT_EQ(decode_tagged<UploadState>(Bytes(encode_tagged(pair))), pair);
   }
+}
+
+TEST(UploadStateTest, LaterAttemptDoesNotNarrowTheRecordingRange) {
+  const auto make_state = [](std::uint64_t ordinal, std::int64_t start_ns, std::int64_t end_ns) {
+    return UploadState{.latest_attempt = {{ordinal}},
+                       .expected_sha256 = Sha256Digest{},
+                       .modification_time_ns = end_ns,
+                       .recording_start_ns = start_ns};
+  };
+  const UploadState second = make_state(2, 10, 20);
+  const UploadState merged = merge_states(make_state(1, 30, 40), second);
+  EXPECT_EQ(merged.modification_time_ns, 20);
+  EXPECT_EQ(merged.get_highest_end_ns(), 40);
+  EXPECT_FALSE(merged.is_start_estimated);
+  EXPECT_EQ(merge_states(second, merged), merged);
+  EXPECT_EQ(merge_states(merged, make_state(3, 10, 40)), make_state(3, 10, 40));
+
+  // Release 0.2.1 stored no start, and release 0.1 no time at all.
+  EXPECT_TRUE(merge_states(make_state(1, 0, 40), second).is_start_estimated);
+  const UploadState migrated =
+      merge_states(migrate({.generation = 1, .completion_sequence = 1}), second);
+  EXPECT_TRUE(migrated.is_start_estimated);
+  EXPECT_EQ(migrated.get_highest_end_ns(), INT64_MAX);
 }
 
 TEST(UploadStateTest, ASecondSealDoesNotChangeAnArchivedCompletionTime) {
