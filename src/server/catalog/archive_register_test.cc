@@ -63,7 +63,8 @@ TEST(ArchiveRegisterTest, MoveNeedsEveryMemberAndOutranksEachRegister) {
   EXPECT_EQ(moved, (ArchiveRegister{4, kNew}));
   members[0].report->archive_register = moved;
   EXPECT_EQ(plan_move(members).value(), moved);
-  EXPECT_EQ(plan_verification(members, true).value(), (ArchiveRegister{4, kNew, true, {1}}));
+  EXPECT_EQ(plan_verification(members, true).value(),
+            (ArchiveRegister{4, kNew, true, {.number = 1, .accepts_loss = true}}));
 }
 
 }  // namespace
