@@ -91,3 +91,11 @@ constant links without loss. Handshakes, framing and the tail thus take half of 
 On real packets and an overloaded host, ten runs each, the truck takes 1.05 shares beside Reno (0.81 to 1.35), 0.90 beside CUBIC (0.45 to 1.36)
 and **0.585** beside BBR (0.27 to 0.67; the target is 0.6). At a load of three per core, `depot_approach` took 47, 62 and 24 s, `bbr` 53, 43 and
 28 s, and Linux 75, 53 and 27 s: the host then decides.
+
+On 32 idle vCPUs, three seeds with the contenders running at once, `depot_approach` takes the agent 18.61, 18.28 and 18.34 s and `send` 18.34 to 18.39;
+`bbr` takes 19.5 to 20.1 s and Linux 21.3. Twelve arrivals take 1.03 times their ideal (worst 1.145). Eleven simulations agree within 5%, and all within 15%.
+
+Simulated, 43 of 51 cells meet their limits against 37, and 3 of 510 runs exceed four shares against 4. Of 100 depots, 9 take over 1.05 times as long as
+with `bbr`, against 19; the worst is `crowded_wifi_9000073` with 1.40, which was not traced.
+
+Not measured: simulation against real packets in all families, 16 runs on 8 cores, and the RTT on the LTE trace against the kernel's BBR.

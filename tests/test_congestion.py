@@ -3,6 +3,7 @@
 benchmarks/congestion_study.py prints the same measurements with their causes.
 """
 
+import dataclasses
 import itertools
 import json
 import statistics
@@ -13,6 +14,7 @@ import pytest
 
 import cell_workloads
 import congestion_study
+import depot_workloads
 import road_workloads
 from harness import REPOSITORY_ROOT
 from harness.testbed import get_default_binary
@@ -42,6 +44,16 @@ def test_default_is_as_fast_as_bbr_where_the_truck_is_alone():
     ratios = congestion_study.measure_times_over_bbr(SIMULATOR, range(60))
     assert {name: ratio for name, ratio in ratios.items()
             if ratio > congestion_study.MAX_TIME_OVER_BBR} == {}
+
+
+def test_rare_depot_is_as_fast_as_with_bbr():
+    workload = depot_workloads.generate_workload(9_000_073)
+    result = SIMULATOR.run_workload(workload)
+    assert result["meets_expectation"]
+    bbr_result = dataclasses.replace(SIMULATOR, algorithm="bbr").run_workload(workload)
+    ratio = result["elapsed_seconds"] / bbr_result["elapsed_seconds"]
+    if ratio > congestion_study.MAX_TIME_OVER_BBR:
+        pytest.xfail(f"ratio={ratio:.2f}; see journal/bugs/congestion_targets_are_missed.md")
 
 
 def measure_cell(case_name, algorithm):

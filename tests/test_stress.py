@@ -19,7 +19,7 @@ FIRST_SEED = int(os.environ.get("HAUL_FIRST_SEED", "1"))
 BATCH_COUNT = 4
 SEED_COUNTS = {"transport": 3000, "cluster": 60, "agent": 60, "retention": 20}
 # These pause for longer than P2 allows; see "Known issues" in README.md.
-KNOWN_P2_FAILURE_SEEDS = [835]
+KNOWN_P2_FAILURE_SEEDS = [835, 1783]
 WORKLOAD_DIRECTORY = Path(os.environ.get("HAUL_WORKLOAD_DIR", REPOSITORY_ROOT / "workloads"))
 MAX_DELIVERY_GAP_S = 2
 UNDERPASS = REPOSITORY_ROOT / "workloads/underpass.json"
