@@ -5,6 +5,7 @@ One file per design decision or [bug](#bugs), with its options, measurements and
 
 ## Transport and time to saved
 
+- [Verdicts that expire](expiring-verdicts.md)
 - [The baseline](baseline.md)
 - [One share of a cell](cell-share.md)
 - [The CPU time of haul send](client-cpu.md)
@@ -33,6 +34,9 @@ One file per design decision or [bug](#bugs), with its options, measurements and
 
 ## The truck
 
+- [Submitted files, drains and a maximum age](submissions.md)
+- [Poll the directories that have no notifications](directory-polls.md)
+- [Read a rotation's copy outside the spool](copies-outside-the-spool.md)
 - [Captures under overwrites and low space](capture-overwrites-and-space.md)
 - [An absent file system is no evidence](absent-volumes.md)
 - [One block per sync, for all followed logs](flash-wear.md)
@@ -51,6 +55,9 @@ One file per design decision or [bug](#bugs), with its options, measurements and
 
 ## Versions and replication
 
+- [Nine voters](voters.md)
+- [Restarts that resume](restarts.md)
+- [Early commits](early-commits.md)
 - [Removal beside a running upload](removal.md)
 - [Servers upgrade together](upgrade-together.md)
 - [Entry servers under overload](entry-server-selection.md)
@@ -66,6 +73,11 @@ One file per design decision or [bug](#bugs), with its options, measurements and
 
 ## Storage and the archive
 
+- [Retention](retention.md)
+- [Object stores other than a nearby MinIO](object-stores.md)
+- [One agreed deletion, and holds](deletion.md)
+- [A cursor over completions](completion-cursor.md)
+- [Catalog segments](catalog-segments.md)
 - [The archive's location is a replicated register](archive-location.md)
 - [Manifest streams](manifest-streams.md)
 - [Age from uptime instead of dates](proven-age.md)
@@ -84,6 +96,8 @@ One file per design decision or [bug](#bugs), with its options, measurements and
 
 ## The server's cost and overload
 
+- [The cost of replication: blocks, and what was built instead](replicated-blocks.md)
+- [Bulk ranges](bulk-ranges.md)
 - [A log reader or an idle client must stop nothing](blocked-logs-and-idle-clients.md)
 - [CPU per committed byte in the store](hashing.md)
 - [Ingest shards, and the cost of a commit](ingest-shards.md)
@@ -100,6 +114,8 @@ One file per design decision or [bug](#bugs), with its options, measurements and
 
 ## Fleet control
 
+- [Groups and rollouts](groups.md)
+- [Downloading a selection](bulk-download.md)
 - [Ordering reports without dates, and one cluster time](report-order.md)
 - [Signed revocations](signed-revocations.md)
 - [The admin API and `haul status`](admin-api.md)
@@ -113,6 +129,8 @@ One file per design decision or [bug](#bugs), with its options, measurements and
 
 ## Testing
 
+- [Why the simulation was 2.4 times too optimistic](simulated-hosts.md)
+- [Check simulated logs against the exact guarantee](log-checker.md)
 - [Replicated blocks and archive commits: the models](blocks-and-chunks.md)
 - [Models for uploads with two replicas down](availability-models.md)
 - [Holds and catalog segments: the models](holds-and-segments.md)
@@ -171,7 +189,7 @@ those written during the work on 0.2.1 are in `tests/reproductions` of commits 9
 - [A conflicting local edit discarded the fleet's configuration](bugs/reload_drops_fleet_configuration.md)
 - [A copied directory had a reserve without blocks](bugs/sparse_copy_loses_reserve.md)
 - [A copy of the archive without its latest manifests was accepted](bugs/incomplete_archive_copy_is_accepted.md)
-- [A copy that is made during the upgrade does not continue its log](bugs/copytruncate_during_upgrade_leaves_partial_version.md)
+- [A copy that was made during the upgrade did not continue its log](bugs/copytruncate_during_upgrade_leaves_partial_version.md)
 - [A corrected clock withheld a request](bugs/corrected_clock_withholds_request.md)
 - [A corrected server clock admits a delayed report](bugs/corrected_server_clock_admits_delayed_report.md)
 - [A corrected server clock hides the listings after a truck's snapshot](bugs/corrected_server_clock_hides_snapshot.md)
@@ -219,7 +237,7 @@ those written during the work on 0.2.1 are in `tests/reproductions` of commits 9
 - [A hard link to a followed log was not uploaded](bugs/hard_link_of_followed_log_is_not_uploaded.md)
 - [A healthy server was drained after etcd's keys were deleted](bugs/emptied_etcd_drains_healthy_server.md)
 - [A host with another installation's marker blocked `list` on every server](bugs/reused_host_blocks_list_on_every_server.md)
-- [A kill and one damaged copy of the agent's state saved two files twice (open)](bugs/damaged_state_copy_repeats_files.md)
+- [A kill and one damaged copy of the agent's state saved two files twice](bugs/damaged_state_copy_repeats_files.md)
 - [A kill just after a truncation discarded the backup](bugs/kill_after_truncation_discards_backup.md)
 - [A kill left a growing deleted log partial, and sent its backup again](bugs/lagging_backup_is_sent_again.md)
 - [A killed agent loses the unsent bytes of a deleted log](bugs/killed_agent_loses_deleted_log.md)
@@ -227,7 +245,8 @@ those written during the work on 0.2.1 are in `tests/reproductions` of commits 9
 - [A link sent more than its `rate_limit` (open)](bugs/rate_limit_ignores_acks.md)
 - [A link whose subflow could not rejoin was unused for 4 s](bugs/silent_subflow_that_cannot_rejoin.md)
 - [A local renewal left an applied certificate order rejected](bugs/local_renewal_leaves_rejected_certificate.md)
-- [A locked object that 0.2.1 removed fails the verification (open)](bugs/locked_removal_fails_verification.md)
+- [A locked object that 0.2.1 removed fails the verification](bugs/locked_removal_fails_verification.md)
+- [A log that a power loss returns to its earlier generation ranks below the lost generation (open)](bugs/rotated_log_is_not_its_latest_version.md)
 - [A log that lost its name lost its rule](bugs/overtaken_log_becomes_expendable.md)
 - [A log that regained its size within one poll was not uploaded](bugs/regrown_log_is_not_uploaded.md)
 - [A log that regrows at once and is then idle loses a generation](bugs/idle_regrown_log_is_lost.md)
@@ -238,7 +257,7 @@ those written during the work on 0.2.1 are in `tests/reproductions` of commits 9
 - [A log that was updated in place was uploaded again without bound](bugs/updated_log_is_uploaded_repeatedly.md)
 - [A log with a numbered name was taken for the copy of another](bugs/numbered_log_is_saved_under_other_name.md)
 - [A log without O_APPEND was not uploaded after copytruncate](bugs/truncation_without_append_stops_uploads.md)
-- [A log without a notification is not captured before the next scan](bugs/unnotified_log_is_not_captured.md)
+- [A log without a notification was not captured before the next scan](bugs/unnotified_log_is_not_captured.md)
 - [A log's copy kept the deadline of another rule](bugs/log_copy_takes_deadline_of_other_rule.md)
 - [A long read-back failed `send -`](bugs/long_read_back_fails_stream_upload.md)
 - [A lost object blocked the replacement of a dead server](bugs/lost_object_blocks_replacement.md)
@@ -319,6 +338,7 @@ those written during the work on 0.2.1 are in `tests/reproductions` of commits 9
 - [A renewal by the previous authority undid a rotation](bugs/renewal_undoes_rotation.md)
 - [A renewal hid a truck that lacked the new authority](bugs/renewal_hides_truck_without_new_authority.md)
 - [A renewal that extended nothing was reported as done](bugs/renewal_ignores_expiring_authority.md)
+- [A repair made the uncommitted side of a fork look committed](bugs/longer_uncommitted_fork_blocks_queries.md)
 - [A repeated `cluster add` ignored `--replace-lost`](bugs/replace_lost_is_ignored.md)
 - [A repeated `cluster remove` failed](bugs/repeated_cluster_remove_fails.md)
 - [A repeated purge deleted a file that other hosts had saved later](bugs/repeated_purge_deletes_file_of_other_hosts.md)
@@ -328,12 +348,12 @@ those written during the work on 0.2.1 are in `tests/reproductions` of commits 9
 - [A replica that started before its archive mount kept its copies](bugs/late_archive_mount_evicts_nothing.md)
 - [A request answered "no match" for a temporary file](bugs/request_ignores_temporary_file.md)
 - [A request answered "no match" for an unreadable directory](bugs/request_ignores_unreadable_directory.md)
-- [A request can select the generation that follows a truncation (open)](bugs/request_selects_next_generation.md)
 - [A request counted the next generation of a regrown log](bugs/request_reports_lost_log_as_saved.md)
 - [A request dropped an open recording](bugs/request_drops_open_recording.md)
 - [A request fails although a compressed copy of its log is saved](bugs/request_fails_despite_compressed_copy.md)
 - [A request for a growing log never ended](bugs/request_for_growing_log_never_ends.md)
 - [A request missed a log after copytruncate](bugs/request_misses_log_after_copytruncate.md)
+- [A request selected the generation that follows a truncation](bugs/request_selects_next_generation.md)
 - [A request succeeded without a log's last lines](bugs/request_misses_last_log_lines.md)
 - [A request trusted an offset from before a restore](bugs/request_trusts_offset_from_before_restore.md)
 - [A request trusted the offset of an erased log](bugs/request_trusts_erased_log.md)
@@ -370,6 +390,7 @@ those written during the work on 0.2.1 are in `tests/reproductions` of commits 9
 - [A rotated log was deleted with unsaved bytes](bugs/rotated_log_is_deleted_with_unsaved_bytes.md)
 - [A running console failed after a rotation of the authority](bugs/console_keeps_old_credentials.md)
 - [A saved and evicted file reopened at offset 0](bugs/saved_file_reopens_at_zero.md)
+- [A saved file that is sent again opens at offset 0 beside a full replica (open)](bugs/saved_file_opens_at_zero_beside_full_replica.md)
 - [A saved on_request file stayed in the spool](bugs/saved_file_stays_after_its_request.md)
 - [A scrub that was disabled during a read stayed off](bugs/reload_stops_scrub.md)
 - [A second agent hid the first one's later files](bugs/second_agent_hides_later_files.md)
@@ -416,6 +437,7 @@ those written during the work on 0.2.1 are in `tests/reproductions` of commits 9
 - [A superseded record closed the only descriptor of a deleted log](bugs/stale_state_loses_deleted_log.md)
 - [A temporary copy with an old date was uploaded before its rename](bugs/part_file_with_old_time_is_uploaded.md)
 - [A time slice ends after a few small files](bugs/time_slice_ends_after_few_small_files.md)
+- [A tombstone that is delayed across a restore of all replicas ignores a new hold (open)](bugs/delayed_tombstone_ignores_hold_after_restore.md)
 - [A torn line of access.log corrupted the next entry](bugs/full_disk_corrupts_next_access_log_entry.md)
 - [A truck ignored a confirmed configuration, so `fleet status` did not show it](bugs/confirmed_configuration_is_not_shown.md)
 - [A truck with newer credentials reported an old certificate order as rejected](bugs/superseded_certificate_order_stays_rejected.md)
@@ -477,7 +499,7 @@ those written during the work on 0.2.1 are in `tests/reproductions` of commits 9
 - [An unmount during an export created a false archive](bugs/unmount_during_export_creates_false_archive.md)
 - [An unresponsive former directory delayed a move of the archive](bugs/hung_former_mount_blocks_move.md)
 - [An unwritable state prevented a rollback](bugs/read_only_state_blocks_rollback.md)
-- [An update in the middle of a large log is captured late](bugs/late_capture_of_updates.md)
+- [An update in the middle of a large log was captured late](bugs/late_capture_of_updates.md)
 - [An updated header stopped a small backup](bugs/header_update_stalls_small_backup.md)
 - [An upload reopened below its committed offset](bugs/resume_below_committed_offset.md)
 - [An upload whose prefix was evicted resumed at offset 0](bugs/evicted_prefix_resumes_at_zero.md)
@@ -498,7 +520,7 @@ those written during the work on 0.2.1 are in `tests/reproductions` of commits 9
 - [Deleted logs filled the disk despite min_free_space](bugs/deleted_logs_defeat_min_free_space.md)
 - [Enrolment certified a revoked key](bugs/enrolment_certifies_revoked_key.md)
 - [Entries were lost after access.log was replaced](bugs/replaced_access_log_loses_entries.md)
-- [Erasure keeps names, sizes and hashes (open)](bugs/erasure_keeps_names.md)
+- [Erasure keeps names, sizes and hashes](bugs/erasure_keeps_names.md)
 - [Erasure left the batches of release 0.1's crashes](bugs/erasure_leaves_crashed_batches.md)
 - [Every long connection attempt went to the same server](bugs/long_rtt_with_dead_server_blocks_orders.md)
 - [Failing listings stopped exports after a restart](bugs/failing_listing_stops_exports.md)
@@ -551,6 +573,7 @@ those written during the work on 0.2.1 are in `tests/reproductions` of commits 9
 - [Servers that were appended to a static map formed a second cluster](bugs/enlarged_map_splits_cluster.md)
 - [Six failed erasures ended a stream](bugs/repeated_fences_end_stream_upload.md)
 - [Slow trucks collapse the throughput of saturated servers (open)](bugs/slow_trucks_collapse_throughput.md)
+- [Some depots are slower than with `bbr`, and transport seed 1783 pauses (open)](bugs/congestion_targets_are_missed.md)
 - [Stalled replicas made a saved file reopen at offset 0](bugs/stalled_replicas_reopen_saved_file_at_start.md)
 - [System tests read the log before it was written](bugs/tests_race_with_asynchronous_log.md)
 - [Temporary refusals of membership changes exited with 2](bugs/temporary_membership_refusal_exits_usage.md)
@@ -571,7 +594,7 @@ those written during the work on 0.2.1 are in `tests/reproductions` of commits 9
 - [The deadline is 61 s, or 66 s, rather than 60 s (no defect)](bugs/deadline_exceeds_60_seconds.md)
 - [The drain of the last, damaged copy of a committed tail shortened the prefix](bugs/drain_of_damaged_last_copy_shortens_prefix.md)
 - [The durability checker reported the removal of a delayed attempt](bugs/checker_reports_removal_of_delayed_attempt.md)
-- [The first late mount of the state ends a running request (open)](bugs/first_late_mount_of_state_ends_request.md)
+- [The first late mount of the state ended a running request](bugs/first_late_mount_of_state_ends_request.md)
 - [The first range of a large object of an earlier release waits for all of it (open)](bugs/old_object_delays_first_range.md)
 - [The join backoff paused a plaintext stream whose subflows delivered data](bugs/join_backoff_pauses_plaintext_stream.md)
 - [The largest progress_timeout expired at once](bugs/maximum_progress_timeout_fails_at_once.md)
@@ -594,7 +617,6 @@ those written during the work on 0.2.1 are in `tests/reproductions` of commits 9
 - [The test of slow connections timed out, and then checked no reset](bugs/slow_connection_test_times_out.md)
 - [The truncation of a log with an updated header discarded its backup](bugs/waiting_log_discards_backup.md)
 - [The udp network ignored denied prefixes behind a NAT](bugs/udp_ignores_denied_prefix.md)
-- [The uncommitted side of a fork is the longer one (open)](bugs/longer_uncommitted_fork_blocks_queries.md)
 - [The upgrade from 0.1 marked pending events as delivered](bugs/upgrade_drops_undelivered_events.md)
 - [The upgrade from 0.1 merged another cluster's tombstones](bugs/upgrade_imports_removal_of_other_cluster.md)
 - [Three causes of pauses above 2 s, among them that of seed 1044](bugs/pause_behind_long_records.md)
@@ -604,7 +626,7 @@ those written during the work on 0.2.1 are in `tests/reproductions` of commits 9
 - [Time slices outlast a short overload](bugs/time_slices_outlast_short_overload.md)
 - [Tombstones that freed nothing exhausted the reserve](bugs/removals_without_copy_exhaust_reserve.md)
 - [Two names shared one object in a case-insensitive archive](bugs/case_insensitive_archive_shares_objects.md)
-- [Two of 600 agent seeds fail since captures (open)](bugs/agent_seeds_fail_after_captures.md)
+- [Two of 600 agent seeds failed since captures](bugs/agent_seeds_fail_after_captures.md)
 - [Two prefixes filled a disk, and neither upload could finish](bugs/restart_blocks_uploads_permanently.md)
 - [Two server crashes halved a metered truck's heartbeat rate](bugs/two_crashes_look_like_nat_timeout.md)
 - [Two server restarts halved a metered truck's heartbeat rate](bugs/two_restarts_delay_order_after_server_hang.md)
