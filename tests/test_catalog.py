@@ -199,11 +199,12 @@ def test_an_undelivered_event_outlives_its_first_manifest(testbed):
 
 def test_a_lost_segment_fails_verification_until_its_loss_is_accepted(testbed):
     stub, tier = start_tier(testbed, 3)
-    files = export_files(tier, {"clip": 1000})
+    # An agent reserves no name, so the catalog changes only once.
+    files = write_files(testbed, {"clip": 1000})
+    save_through_agent(tier, files)
     wait_for_segments(tier, stub, 1)
     server = tier.servers[0]
     assert server.run_admin("archive verify").returncode == 0
-    wait_until(lambda: len(list_keys(stub, "/segments/")) == 1, "the collection of segments")
     [key] = list_keys(stub, "/segments/")
     content = stub.objects[key].content
     stub.objects[key].content = bytes(len(content) // 2) + content[len(content) // 2:]

@@ -184,7 +184,7 @@ class S3Stub:
         keys = sorted(key for key in list(self.objects)
                       if key.startswith(query["prefix"]) and key > query.get("start-after", ""))
         # S3 may send fewer keys than were requested, or none: every other page is empty.
-        page = keys[:2] if "continuation-token" in query else []
+        page = keys[:max(2, len(keys) // 8)] if "continuation-token" in query else []
         contents = "".join(f"<Contents><Key>{escape(key)}</Key></Contents>" for key in page)
         return Response(body=(
             f"<ListBucketResult><IsTruncated>{json.dumps(page != keys)}</IsTruncated>{contents}"

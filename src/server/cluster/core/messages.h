@@ -79,11 +79,10 @@ struct WriteOpening {
   bool checks_order = false;
   std::int64_t recording_start_ns = 0;
   upload::Labels labels;
-  bool is_resumed = false;  // The truck knows of a commit.
   bool is_urgent = false;
 
   HAUL_FIELDS(key, ordinal, expected_size, expected_sha256, modification_time_ns, checks_order,
-              recording_start_ns, labels, is_resumed, is_urgent)
+              recording_start_ns, labels, is_urgent)
 };
 
 struct WriteSeal {

@@ -47,8 +47,7 @@ WriteOperation::WriteOperation(Context& context, WriteResources& resources,
           .channel = select_channel(request),
           .opening = {std::move(request.key), request.ordinal, request.expected_size,
                       request.expected_sha256, request.modification_time_ns, request.checks_order,
-                      request.recording_start_ns, std::move(request.labels),
-                      request.known_committed_offset > 0, request.priority > 0},
+                      request.recording_start_ns, std::move(request.labels), request.priority > 0},
           .window = AppendWindow(resources.retained_bytes)},
       progress_time_(context.now) {}
 

@@ -115,7 +115,7 @@ ReplicaWriter::ReplicaWriter(Services& services, ServerId entry_server, Operatio
       checks_order_(opening.checks_order),
       purpose_(opening.is_urgent ? storage::WriterPurpose::kUrgentUpload
                                  : storage::WriterPurpose::kUpload),
-      is_resumed_(opening.is_resumed),
+
       record_{opening.key} {
   attempt_state_.is_start_estimated =
       attempt_state_.recording_start_ns != opening.recording_start_ns;
@@ -140,11 +140,10 @@ bool ReplicaWriter::check_catalog() {
   const std::optional<storage::AgedRoot> root = context_.store.find_catalog_root(get_key().truck);
   const upload::Ordinal ordinal = attempt_state_.latest_attempt.ordinal;
   if (!root) return true;
-  const bool may_be_cataloged =
-      record_.state == UploadState()
-          ? is_resumed_ || has_derived_id(get_key(), attempt_state_)
-          : record_.state.get_lowest_ordinal() <= root->root.highest_ordinal;
-  if (!may_be_cataloged && ordinal > root->root.highest_ordinal) return true;
+  // An absent record has the ordinal 0. Restored agent state may reuse any upload id, with other
+  // bytes.
+  if (std::min(ordinal, record_.state.get_lowest_ordinal()) > root->root.highest_ordinal)
+    return true;
   catalog_check_ = Step::kRunning;
   const auto end_check = [this](const Expected<>& result) {
     catalog_check_ = result ? Step::kSucceeded : Step::kFailed;

@@ -75,7 +75,7 @@ class ReplicaWriter : public std::enable_shared_from_this<ReplicaWriter> {
   UploadState attempt_state_;
   const bool checks_order_;
   const storage::WriterPurpose purpose_;
-  const bool is_resumed_;
+
   Step catalog_check_ = Step::kIdle;
 
   storage::UploadRecord record_;

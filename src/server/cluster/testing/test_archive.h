@@ -23,6 +23,7 @@ struct TestArchiveContent {
   std::vector<catalog::ArchivedCluster> other_clusters;
   std::map<std::string, SharedBytes> objects;
   std::optional<catalog::Version> manifest;
+  std::optional<catalog::CatalogedVersion> cataloged_version;  // Only a lookup finds it.
 };
 
 // One server's access to the content. It answers inside each call, which the node tolerates.
@@ -52,9 +53,14 @@ class TestArchive final : public catalog::Archive {
                       storage::Callback<catalog::SegmentPage> callback) override {
     callback(make_error(ErrorCause::kUnavailable, "this archive has no segments"));
   }
-  void find_cataloged(storage::AgedRoot /*root*/, std::vector<upload::VersionKey> /*keys*/,
+  void find_cataloged(storage::AgedRoot /*root*/, std::vector<upload::VersionKey> keys,
                       storage::Callback<catalog::CatalogedVersions> callback) override {
-    callback(make_error(ErrorCause::kUnavailable, "this archive has no segments"));
+    catalog::CatalogedVersions versions(keys.size());
+    for (std::size_t index = 0; index < keys.size(); ++index) {
+      if (content_.cataloged_version && content_.cataloged_version->key == keys[index])
+        versions[index] = content_.cataloged_version;
+    }
+    callback(check_availability().map([&] { return versions; }));
   }
   void list_clusters(storage::Callback<std::vector<catalog::ArchivedCluster>> callback) override;
   void restore_index(catalog::RestoreScope scope, storage::Callback<> callback) override;
