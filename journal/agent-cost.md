@@ -93,3 +93,35 @@ Alternating, one run at a time, the first and last build used 16.3-17.4% and 14.
 
 `sendmmsg` has 39% of the samples, the sleep 6% and `recvmmsg` 5%. Two series suggested that 6 ms
 slows an unlimited 800 MB upload by 11%; a third, with the builds in reverse order, gave 5.86 s against 6.08 s before.
+
+## 10,000 files of 10 kB
+
+`agent --once` over veth, with the spool on tmpfs. On an oversubscribed machine one build took between 2.7 and 6.0 CPU-seconds within
+minutes, so only shares of the profile say anything, and the target of 3 is not shown. No function has over 4% of the samples.
+
+| Share | Work |
+|---|---|
+| 15% | The dispatcher's updates, which visit every transfer |
+| 14% | Three inspections of each file, each with a lease and two stats |
+| 12% | The removal through quarantine |
+| 10% | The completions of jobs |
+| 10% | The upload client, of which 4% is one failed compression attempt for each file |
+| 8% | `sendmmsg` |
+
+A file takes about 18 opens, 18 closes, 16 `fcntl` and 14 `statx` calls. Most opens are of its directory.
+
+| Change | Without | With |
+|---|---|---|
+| `O_PATH` for a directory that is only the base of a lookup: share of open and close (kept) | 15.2, 15.3, 13.7% | 12.3, 12.9, 13.4% |
+| A hash table of records by name: share of the lookup (rejected) | 0.7%, and part of 1.0% in `memcmp` | 1.0% |
+
+Not tried: one open directory for a whole batch of inspections or removals, and running sums in the dispatcher. The first must still
+notice a file system that is mounted on the spool later.
+
+## A fast dock
+
+At 8.4 CPU-seconds per GB on that machine, `sendmmsg` has 55% of the samples: 19% is the receiver's work, which veth charges to the
+sender, and 9% a route lookup for each packet. Nothing was changed. A prototype with segmentation offload on a packet socket halved the
+cost (3.3 to 3.7 against 7.1 to 7.9), but its packets skip the truck's firewall and connection tracking, and a raw socket has no offload.
+Sending each burst's first segment through the raw socket would reveal a rule that drops it, but not apply rules that count, mark or
+translate packets. `--network udp` passes the firewall and cost 3.5.

@@ -25,6 +25,8 @@ namespace {
 using upload::make_file_error;
 
 constexpr int kDirectoryFlags = O_RDONLY | O_DIRECTORY | O_CLOEXEC;
+// For a directory that is only the base of a lookup: the file system is not asked to open it.
+constexpr int kLookupFlags = O_PATH | O_DIRECTORY | O_CLOEXEC;
 
 FileDescriptor open_beneath(int directory, const char* path, int flags) {
   open_how how{.flags = static_cast<std::uint64_t>(flags),
@@ -222,18 +224,20 @@ class PosixSpool final : public SpoolFileSystem {
   }
 
   // The spool is opened by its path each time, since a file system may be mounted on it later.
-  [[nodiscard]] Expected<FileDescriptor> open_directory(const std::string& directory) const {
-    FileDescriptor root(::open(options_.directory.c_str(), kDirectoryFlags));
+  [[nodiscard]] Expected<FileDescriptor> open_directory(const std::string& directory,
+                                                        int flags = kDirectoryFlags) const {
+    FileDescriptor root(
+        ::open(options_.directory.c_str(), directory.empty() ? flags : kLookupFlags));
     if (root.is_valid() && directory.empty()) return root;
     if (root.is_valid()) {
-      FileDescriptor descriptor = open_beneath(root.get(), directory.c_str(), kDirectoryFlags);
+      FileDescriptor descriptor = open_beneath(root.get(), directory.c_str(), flags);
       if (descriptor.is_valid()) return descriptor;
     }
     return make_file_error("read the directory", options_.directory / directory);
   }
 
   [[nodiscard]] Expected<Location> locate_path(const std::string& path) const {
-    return open_directory(get_directory(path)).map([&](FileDescriptor directory) {
+    return open_directory(get_directory(path), kLookupFlags).map([&](FileDescriptor directory) {
       return Location{std::move(directory), get_base_name(path)};
     });
   }
