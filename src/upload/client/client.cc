@@ -154,6 +154,12 @@ class Client::Implementation final : private Task, private mptcp::StreamObserver
     }
   }
 
+  [[nodiscard]] bool has_overtaking_upload() const {
+    const auto& uploads = queue_.get_pending_uploads();
+    return !uploads.empty() &&
+           uploads.begin()->first.get_link_priority() > uploads.rbegin()->first.get_link_priority();
+  }
+
   void supervise_pool(TimePoint now) {
     const bool is_busy = !queue_.get_pending_uploads().empty() || reservation_;
     if (is_busy != std::exchange(was_busy_, is_busy)) {
@@ -166,6 +172,7 @@ class Client::Implementation final : private Task, private mptcp::StreamObserver
     }
     const bool is_final = queue_.get_deadline() <= now + kFinalProbingTime;
     pool_.set_probe_interval(is_final ? kFinalProbeInterval : kProbeInterval);
+    pool_.set_overtaking_upload(has_overtaking_upload());
     pool_.supervise_connections(now, is_busy);
     if (const std::optional<Error> refusal = pool_.take_refusal()) {
       queue_.fail_pending_uploads(*refusal);

@@ -31,6 +31,51 @@ class ClientPathTest : public UploadFixture {
   }
 };
 
+// The connection holds megabytes of "clip" when its fast path fails.
+class BacklogFailoverTest : public ClientPathTest {
+ protected:
+  void fail_fast_path(std::vector<MiddleboxConfig> middleboxes = {}) {
+    start_hosts({make_path(50, 20ms), make_path(0.5, 80ms, std::move(middleboxes))});
+    network_->add_outage(0, {3s});
+    enqueue_file("clip", 20'000'000);
+    run_until(8s);
+  }
+  [[nodiscard]] std::uint64_t get_committed_bytes() const {
+    return client_->get_status().committed_bytes;
+  }
+};
+
+TEST_F(BacklogFailoverTest, AnUrgentFileOvertakesTheBacklog) {
+  fail_fast_path();
+  enqueue_file("incident", 10'000, 9);
+  run_until(11s);
+  ASSERT_EQ(find_events(EventKind::kCompleted).size(), 1U);
+  EXPECT_EQ(find_events(EventKind::kCompleted)[0].description.name, "incident");
+  const std::uint64_t start_bytes = get_committed_bytes();
+  run_until(31s);
+  EXPECT_GT(get_committed_bytes() - start_bytes, 1'000'000U);
+  EXPECT_LT(find_longest_commit_gap(), 2s);
+}
+
+TEST_F(BacklogFailoverTest, AFileOfEqualPriorityReplacesNoConnection) {
+  fail_fast_path();
+  const std::uint64_t start_count = get_counters().opened_connection_count;
+  enqueue_file("other", 10'000);
+  run_until(20s);
+  // The failed link alone gets a plain connection.
+  EXPECT_LE(get_counters().opened_connection_count - start_count, 1U);
+  EXPECT_EQ(list_link_kinds().at(1), LinkKind::kSubflow);
+}
+
+TEST_F(BacklogFailoverTest, TheBacklogContinuesIfTheLinkDropsNewConnections) {
+  fail_fast_path({{emulator::DropSynConfig{emulator::DropSynConfig::Scope::kAll}, 2s}});
+  enqueue_file("incident", 10'000, 9);
+  const std::uint64_t start_bytes = get_committed_bytes();
+  run_until(28s);
+  EXPECT_GT(get_committed_bytes() - start_bytes, 1'000'000U);
+  EXPECT_EQ(list_link_kinds().at(1), LinkKind::kSubflow);
+}
+
 TEST_F(ClientPathTest, AClientWithABackupConnectionYieldsWithoutTimingOut) {
   client_config_.interface_policy.overrides[1] = InterfaceUse::kBackup;
   start_hosts({make_path(4, 20ms), make_path(1, 80ms, {kStrip})});

@@ -37,6 +37,8 @@ class ConnectionPool {
   void set_interface_policy(mptcp::InterfacePolicy policy);
   // The time between SYNs on a link that does not work.
   void set_probe_interval(Duration interval) { context_.probe_interval = interval; }
+  // A pending upload is more urgent than another, whose written bytes may delay it.
+  void set_overtaking_upload(bool has_upload) { context_.has_overtaking_upload = has_upload; }
 
   std::vector<ReceivedMessage> receive_messages(TimePoint now);
   // Opens and closes connections. Unless `is_busy`, one that works is enough.

@@ -21,9 +21,32 @@ constexpr Duration kSpareLifetime = 1200ms;
 constexpr Duration kMaxSpareReplacementRtt = 250ms;
 constexpr Duration kIsolationTime = 1min;
 constexpr std::size_t kMaxLinkConnectionCount = 3;
+// Written bytes cannot be withdrawn. A connection whose rate has collapsed is replaced if an urgent
+// upload would wait this long for them, in every estimate during kBacklogConfirmationTime.
+constexpr Duration kMaxBacklogTime = 5s;
+constexpr Duration kBacklogConfirmationTime = 1s;
+constexpr std::uint64_t kBacklogAllowance = 32 * kKibibyte;  // About the cost of a replacement.
 
 bool is_settled(TimePoint now, const Connection& connection) {
   return connection.get_working_duration(now) >= kSettleTime;
+}
+
+// A new connection would not overtake the bytes in flight on a working path.
+bool has_long_backlog(const Connection& connection) {
+  const mptcp::StreamStatus& status = connection.get_status();
+  double bandwidth = 0;
+  std::uint64_t end_offset = status.acked_offset + kBacklogAllowance;
+  for (const mptcp::PathStatus& path : status.paths) {
+    if (path.state != PathState::kActive) continue;
+    bandwidth += path.bandwidth_estimate;
+    end_offset += path.bytes_in_flight;
+  }
+  end_offset += static_cast<std::uint64_t>(bandwidth * to_seconds(kMaxBacklogTime));
+  return bandwidth > 0 && !connection.is_blocked() && status.written_offset > end_offset;
+}
+
+bool delays_urgent_upload(TimePoint now, const ServerConnections::Member& member) {
+  return member.backlog_time <= now - kBacklogConfirmationTime;
 }
 
 }  // namespace
@@ -142,6 +165,9 @@ void ServerConnections::update_member(TimePoint now, Member& member) {
       connection.queue_message(AbandonConnection{id});
   }
   has_worked_ |= is_settled(now, connection);
+  member.backlog_time = context_.has_overtaking_upload && has_long_backlog(connection)
+                            ? std::min(member.backlog_time, now)
+                            : kNever;
   if (Link* link = find_link(member.link_id); link != nullptr && connection.is_welcomed()) {
     if (std::exchange(link->has_failed_handshake, false)) link->attempt_count = 0;
     if (is_settled(now, connection)) link->error.reset();
@@ -241,6 +267,19 @@ bool ServerConnections::is_superseded(TimePoint now, const Member& member) const
   });
 }
 
+bool ServerConnections::is_overtaken(TimePoint now, const Member& member) const {
+  return delays_urgent_upload(now, member) &&
+         std::ranges::any_of(members_, [&](const Member& other) {
+           const Connection& replacement = *other.connection;
+           return other.backlog_time == kNever && replacement.is_welcomed() &&
+                  !replacement.is_stalled(now) &&
+                  std::ranges::any_of(links_, [&](const Link& link) {
+                    return member.connection->get_path_state(link.id) == PathState::kActive &&
+                           replacement.get_path_state(link.id) == PathState::kActive;
+                  });
+         });
+}
+
 bool ServerConnections::is_redundant(TimePoint now, const Member& member) const {
   const Link* link = find_link(member.link_id);
   const Connection* multipath = find_multipath_connection();
@@ -258,11 +297,12 @@ bool ServerConnections::has_working_plain_connection(TimePoint now, const Link& 
 void ServerConnections::close_superseded_connections(TimePoint now) {
   for (std::size_t index = members_.size(); index-- > 0;) {
     Connection& connection = *members_[index].connection;
-    const bool is_unnecessary = is_superseded(now, members_[index]);
+    const bool must_close = is_overtaken(now, members_[index]);
+    const bool is_unnecessary = must_close || is_superseded(now, members_[index]);
     connection.set_draining(is_unnecessary);
     if (is_unnecessary && !members_[index].link_id) delay_multipath(now);
-    if (is_unnecessary && (!connection.is_authenticated() || connection.is_stalled(now) ||
-                           !connection.has_unconfirmed_bytes())) {
+    if (is_unnecessary && (must_close || !connection.is_authenticated() ||
+                           connection.is_stalled(now) || !connection.has_unconfirmed_bytes())) {
       close_connection(index);
     }
   }
@@ -302,7 +342,7 @@ TimePoint ServerConnections::get_idle_deadline() const {
 
 bool ServerConnections::covers_link(TimePoint now, const Member& member, const Link& link) const {
   const Connection& connection = *member.connection;
-  if (member.link_id.value_or(link.id) != link.id ||
+  if (member.link_id.value_or(link.id) != link.id || delays_urgent_upload(now, member) ||
       get_interface_use(connection.get_interface_policy(), link.id) == InterfaceUse::kDisabled) {
     return false;
   }

@@ -22,8 +22,9 @@ struct ConnectionContext {
   PathTotals closed_path_totals;
   std::string last_error;
   Duration probe_interval = 1s;
-  std::size_t server_count = 0;  // That the pool tries at once if none answers.
-  bool is_backing_off = false;   // See PoolConfig::backs_off_while_idle.
+  std::size_t server_count = 0;        // That the pool tries at once if none answers.
+  bool is_backing_off = false;         // See PoolConfig::backs_off_while_idle.
+  bool has_overtaking_upload = false;  // A pending upload is more urgent than another.
 };
 
 class ServerConnections {
@@ -34,6 +35,8 @@ class ServerConnections {
   struct Member {
     std::unique_ptr<Connection> connection;
     std::optional<InterfaceId> link_id;  // Unset for the multipath connection.
+    // Since when an overtaking upload has been behind too many written bytes, or kNever.
+    TimePoint backlog_time = kNever;
   };
 
   // `context` must outlive this object. Destruction aborts the connections.
@@ -98,6 +101,8 @@ class ServerConnections {
   void check_reachability();
   // Another connection makes this one unnecessary.
   [[nodiscard]] bool is_superseded(TimePoint now, const Member& member) const;
+  // Its backlog delays an urgent upload, and another connection works on one of its links.
+  [[nodiscard]] bool is_overtaken(TimePoint now, const Member& member) const;
   void close_superseded_connections(TimePoint now);
   void open_multipath_connection(TimePoint now, bool is_busy);
   [[nodiscard]] bool has_working_plain_connection(TimePoint now, const Link& link) const;
