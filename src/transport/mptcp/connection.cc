@@ -461,6 +461,10 @@ void Connection::set_interface_policy(InterfacePolicy policy) {
   request_turn();
 }
 
+void Connection::set_idle(bool is_idle) {
+  if (std::exchange(protocol_.is_idle, is_idle) != is_idle) request_turn();
+}
+
 void Connection::request_ack() {
   for (const auto& subflow : protocol_.subflows) subflow->flow.get_receiver().request_ack();
   request_turn();

@@ -114,6 +114,7 @@ class Connection final : public Stream, public TimerWheel::Timer {
   void abort() override;
   void set_interface_policy(InterfacePolicy policy) override;
   void request_ack() override;
+  void set_idle(bool is_idle) override;
   void replace_subflow(InterfaceId interface_id) override;
   void set_interface_yielded(InterfaceId interface_id, bool is_yielded) override;
   void set_probe_interval(Duration interval) override;

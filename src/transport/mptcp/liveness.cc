@@ -40,6 +40,7 @@ TimePoint Liveness::get_silence_deadline(tcp::Sender& sender) const {
 }
 
 TimePoint Liveness::get_probe_deadline(const tcp::Sender& sender, bool is_opener,
+                                       Duration first_keepalive_interval,
                                        Duration keepalive_interval,
                                        TimePoint peer_answer_time) const {
   // The interval is the delay in noticing a path's return, as a fraction of the outage. While no
@@ -77,7 +78,7 @@ TimePoint Liveness::get_probe_deadline(const tcp::Sender& sender, bool is_opener
   if (is_probe_requested_) return TimePoint::min();
   if (keepalive_interval == 0s) return kNever;
   return last_answer_time_ +
-         std::min(std::max(last_answer_time_ - last_data_time_, kMinKeepaliveInterval),
+         std::min(std::max(last_answer_time_ - last_data_time_, first_keepalive_interval),
                   keepalive_interval);
 }
 

@@ -29,9 +29,11 @@ class Liveness {
 
   // When the subflow becomes silent unless an answer arrives.
   [[nodiscard]] TimePoint get_silence_deadline(tcp::Sender& sender) const;
-  // An idle subflow is probed at growing intervals up to `keepalive_interval`; never if that is 0.
+  // An idle subflow is probed at growing intervals from `first_keepalive_interval` up to
+  // `keepalive_interval`; never if that is 0.
   // `peer_answer_time` is that of the latest answer on any subflow of the connection.
   [[nodiscard]] TimePoint get_probe_deadline(const tcp::Sender& sender, bool is_opener,
+                                             Duration first_keepalive_interval,
                                              Duration keepalive_interval,
                                              TimePoint peer_answer_time) const;
 

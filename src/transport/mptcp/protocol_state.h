@@ -26,6 +26,7 @@ struct ProtocolState {
 
   Context& context;
   bool is_opener;
+  bool is_idle = false;  // See Stream::set_idle().
   Fallback fallback;
   Subflows subflows;
   Key local_key;

@@ -131,6 +131,9 @@ class Stream : public ByteStream {
   // Sends an ACK on every subflow. It refreshes a NAT mapping, and the peer does not answer it.
   virtual void request_ack() {}
 
+  // The application awaits no reply, so keepalives start at StreamConfig::keepalive_interval.
+  virtual void set_idle(bool /*is_idle*/) {}
+
   // Resets every subflow at once (MP_FASTCLOSE), discarding unsent data.
   virtual void abort() = 0;
 

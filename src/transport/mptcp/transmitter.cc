@@ -205,6 +205,8 @@ TimePoint Transmitter::transmit_control(Subflow& subflow) {
   const bool sends_keepalives = state_.is_opener || state_.config.listener_sends_keepalives;
   Duration keepalive_interval = sends_keepalives ? state_.config.keepalive_interval : 0s;
   if (is_window_blocked_) keepalive_interval = kMinKeepaliveInterval;
+  const Duration first_keepalive_interval =
+      state_.is_idle ? keepalive_interval : kMinKeepaliveInterval;
   // An opener that has nothing to send still needs a DATA_ACK, to join and to close.
   if (state_.fallback.must_send_keys() && state_.sender.get_sent_offset() == DataOffset(0) &&
       state_.sender.is_write_closed() && subflow.options_missing_time == kNever) {
@@ -216,7 +218,8 @@ TimePoint Transmitter::transmit_control(Subflow& subflow) {
     answer_time = std::max(answer_time, other->liveness.get_last_answer_time());
   }
   const auto get_probe_deadline = [&] {
-    return liveness.get_probe_deadline(sender, state_.is_opener, keepalive_interval, answer_time);
+    return liveness.get_probe_deadline(sender, state_.is_opener, first_keepalive_interval,
+                                       keepalive_interval, answer_time);
   };
   const bool is_probe_due = get_probe_deadline() <= now_;
   // A listener that lacks the third ACK rejects a probe.

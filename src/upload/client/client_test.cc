@@ -510,6 +510,39 @@ TEST_F(ClientTest, ReportsTheEndOfItsBacklogAtOnce) {
   EXPECT_THAT(file_counts, testing::ElementsAre(1, 0));
 }
 
+TEST_F(ClientTest, DoesNotReportByteCountersWithoutABacklog) {
+  std::vector<TruckReport> reports;
+  server_hooks_.handle_truck_report = [&](const std::string&, const TruckReport& report) {
+    reports.push_back(report);
+  };
+  start_two_paths();
+  client_->set_truck_report({.links = {{.name = "wwan0"}}});
+  enqueue_file("file", 1000);
+  run_until(11s);
+  reports.clear();
+  TruckReport report{.spool_used_bytes = 1,
+                     .links = {{.name = "wwan0", .sent_bytes = 2, .month_bytes = 3}}};
+  client_->set_truck_report(report);
+  run_until(25s);
+  EXPECT_THAT(reports, testing::IsEmpty());
+  report.last_error = "a read failed";
+  client_->set_truck_report(report);
+  run_until(26s);
+  EXPECT_THAT(reports, testing::ElementsAre(report));
+}
+
+TEST_F(ClientTest, SendsOnlyPeriodicKeepalivesWhileItsQueueIsEmpty) {
+  start_two_paths();
+  enqueue_file("file", 10'000);
+  expect_all_saved();
+  run_until(1500ms);  // The spare handshakes have ended.
+  const std::uint64_t start_count = client_packet_count_;
+  run_until(get_time() + 10s);
+  EXPECT_EQ(client_packet_count_ - start_count, 0U);
+  run_until(get_time() + 5s);
+  EXPECT_EQ(client_packet_count_ - start_count, 2U);
+}
+
 TEST_F(ClientTest, LearnsTheWallClockOfTheServer) {
   start_two_paths();
   enqueue_file("file", 1000);

@@ -20,6 +20,13 @@ std::vector<LinkReport> report_links(const mptcp::Endpoint& endpoint, const Clie
   return links;
 }
 
+// Each report changes the links' counters, and other programs change the disk usage.
+TruckReport clear_byte_counters(TruckReport report) {
+  report.spool_used_bytes = 0;
+  for (LinkReport& link : report.links) link.sent_bytes = link.month_bytes = 0;
+  return report;
+}
+
 void truncate_report(TruckReport& report) {
   report.links.resize(std::min(report.links.size(), kMaxReportEntryCount));
   report.fallbacks.resize(std::min(report.fallbacks.size(), kMaxReportEntryCount));
@@ -48,9 +55,10 @@ std::vector<FallbackReport> report_fallbacks(const mptcp::Endpoint& endpoint,
 
 bool ReportSender::set_truck_report(TruckReport report) {
   if (truck_report_ == report) return false;
+  is_stale_ |= !truck_report_ || report.backlog_file_count > 0 ||
+               clear_byte_counters(*truck_report_) != clear_byte_counters(report);
   truck_report_ = std::move(report);
-  is_stale_ = true;
-  return true;
+  return is_stale_;
 }
 
 void ReportSender::send_report(TimePoint now, PoolId pool_id, Connection* connection,

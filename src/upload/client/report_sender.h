@@ -18,7 +18,8 @@ class ReportSender {
   ReportSender(const mptcp::Endpoint& endpoint, std::function<ClientStatus()> get_status)
       : endpoint_(endpoint), get_status_(std::move(get_status)) {}
 
-  // Replaces the client's queue as the reported backlog. Returns false if nothing changes.
+  // Replaces the client's queue as the reported backlog. Returns false if no report becomes due:
+  // without a backlog, a change of the byte counters alone causes none.
   bool set_truck_report(TruckReport report);
   void mark_stale() { is_stale_ = true; }
   // Sends a report on `connection`, which may be null, if one is due.

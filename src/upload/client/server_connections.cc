@@ -158,6 +158,7 @@ void ServerConnections::update_member(TimePoint now, Member& member) {
   connection.set_probe_interval(is_link_active
                                     ? std::min(context_.probe_interval, kLinkBackoff.first_delay)
                                     : context_.probe_interval);
+  connection.get_stream().set_idle(context_.is_backing_off && connection.is_welcomed());
   if (connection.is_welcomed())
     welcome_time_ = std::max(welcome_time_, connection.get_welcome_time());
   if (connection.is_welcomed() && !connection.is_stalled(now)) {

@@ -117,8 +117,10 @@ void UploadFixture::run_turn() {
     host.server->process(now_);
     host.endpoint->transmit(now_, server_sink);
   }
-  CallbackSink client_sink(
-      [this](InterfaceId id, Bytes packet) { network_->send_from_client(now_, id, packet); });
+  CallbackSink client_sink([this](InterfaceId id, Bytes packet) {
+    ++client_packet_count_;
+    network_->send_from_client(now_, id, packet);
+  });
   endpoint_.dispatch_events(now_);
   driver_.process(now_);
   endpoint_.transmit(now_, client_sink);

@@ -66,6 +66,7 @@ class UploadFixture : public testing::Test, private emulator::PacketReceiver {
   ClientDriver driver_{endpoint_, random_};
   std::unique_ptr<Client> client_;
   std::vector<TimedEvent> events_;
+  std::uint64_t client_packet_count_ = 0;
 
  private:
   void deliver_to_client(TimePoint time, std::size_t path_index, Bytes packet) override;
