@@ -127,6 +127,7 @@ void CaptureTable::match_candidates() {
   is_matching_ = true;
   next_match_time_ = context_.now + kMatchInterval;
   MatchJob job{make_settings(), {candidates_.begin(), candidates_.end()}};
+  job.log_names = list_log_names();
   job.matches_copies = has_scanned_spool_;
   std::vector<Generation*> waiting_generations;
   for (Generation& generation : generations_) {

@@ -143,6 +143,14 @@ bool CaptureTable::has_successor(const Generation& generation) const {
 
 bool CaptureTable::has_room() const { return generations_.size() < kMaxGenerationCount; }
 
+std::set<std::string> CaptureTable::list_log_names() const {
+  std::set<std::string> names;
+  for (const Generation& generation : generations_) {
+    if (generation.reader) names.insert(generation.get_header().get_log_name());
+  }
+  return names;
+}
+
 void CaptureTable::handle_write(std::uint64_t inode) {
   for (Generation& generation : generations_) {
     if (generation.state.version.stat.inode != inode) continue;
@@ -179,7 +187,9 @@ void CaptureTable::update_generation(Generation& generation) {
     if (!may_end_generation(generation)) return;
     return run_job(
         generation, JobPurpose::kCompare,
-        [settings = make_settings()](LogReader& reader) { reader.end_generation(settings); },
+        [settings = make_settings(), log_names = list_log_names()](LogReader& reader) {
+          reader.end_generation(settings, log_names);
+        },
         [this, &generation] { request_poll(generation); });
   }
   if (header.has_ended || (is_stopping_ && generation.pending_poll_count == 0)) return;

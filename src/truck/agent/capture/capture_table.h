@@ -79,6 +79,7 @@ class CaptureTable final : public Task {
   void add_gap_record(Generation& generation);
   [[nodiscard]] bool has_successor(const Generation& generation) const;
   [[nodiscard]] bool has_room() const;
+  [[nodiscard]] std::set<std::string> list_log_names() const;
 
   void update_generation(Generation& generation);
   void run_job(

@@ -438,10 +438,11 @@ Expected<> LogReader::attach_source(const Comparison& comparison, const std::str
   return {};
 }
 
-// Only bytes that the agent has read show that a file outside the spool belongs to the log.
-void LogReader::attach_outside_copy() {
+// The search shows that a file belongs to the log, and its bytes that it belongs to this
+// generation.
+void LogReader::attach_outside_copy(const std::set<std::string>& log_names) {
   const CopyQuery query{header_.name, header_.stat.modification_time_ns,
-                        read_capture_space().usable_bytes / 2};
+                        read_capture_space().usable_bytes / 2, log_names};
   settings_.find_copies(query, [this](const std::shared_ptr<SpoolFile>& file) {
     if (file->read_stat().value_or(FileStat{}).size <= header_.start_offset + header_.captured_size)
       return false;
@@ -452,9 +453,11 @@ void LogReader::attach_outside_copy() {
   });
 }
 
-void LogReader::end_generation(const CaptureSettings& settings) {
+void LogReader::end_generation(const CaptureSettings& settings,
+                               const std::set<std::string>& log_names) {
   settings_ = settings;
-  if (settings.find_copies && header_.stat.size > 0 && !header_.is_complete) attach_outside_copy();
+  if (settings.find_copies && header_.stat.size > 0 && !header_.is_complete)
+    attach_outside_copy(log_names);
   if (state_.source) return;
   if (header_.gap_cause == GapCause::kNone &&
       (!header_.is_complete || header_.captured_size < header_.stat.size))

@@ -88,7 +88,8 @@ class LogReader {
   // A file that is not `is_original` is a copy, so the log itself may have had further bytes.
   Expected<> attach_source(const Comparison& comparison, const std::string& path, bool is_original);
   // Unless a copy outside the spool has all of its bytes and more, and becomes its source.
-  void end_generation(const CaptureSettings& settings);
+  // `log_names` are those of all generations.
+  void end_generation(const CaptureSettings& settings, const std::set<std::string>& log_names);
 
   // The source starts another generation, or else it may continue this one later.
   void release_source();
@@ -115,7 +116,7 @@ class LogReader {
 
   Expected<> open_source(const CaptureSettings& settings, const ReadRequest& request);
   Expected<> find_path(SpoolFileSystem& spool, const std::string& other_path);
-  void attach_outside_copy();
+  void attach_outside_copy(const std::set<std::string>& log_names);
   Expected<> update_content(const CaptureSettings& settings, const ReadRequest& request);
   [[nodiscard]] CaptureSpace read_capture_space() const;
   // Returns the number of bytes that may still be captured.

@@ -2,6 +2,8 @@
 
 #include <algorithm>
 
+#include "truck/agent/capture/copy_identity.h"
+#include "truck/agent/core/spool_path.h"
 #include "truck/agent/spool/file_monitor.h"
 #include "truck/agent/state/instance_table.h"
 
@@ -25,6 +27,17 @@ bool resembles_generation(const GenerationState& state, const SourceCandidate& c
                            ? !!state.capture->read_bytes(offset - header.start_offset, expected)
                            : state.source && state.source->read(offset, expected) == bytes.size();
   return !is_read || is_zero(Bytes(std::ranges::mismatch(bytes, expected).in1, bytes.end()));
+}
+
+// An ambiguous file is uploaded under its own name.
+bool is_copy_of_log(const MatchJob& job, const CaptureHeader& header,
+                    const SourceCandidate& candidate) {
+  if (!may_be_copy(header, candidate)) return false;
+  if (candidate.is_recovered) return candidate.log_name == header.name;
+  // No rule may follow that log.
+  const std::string adjacent_log = get_directory(candidate.path) + get_base_name(header.name);
+  return has_unique_path(candidate.path, header.name, job.log_names) &&
+         (adjacent_log == header.name || !job.settings.spool->read_stat(adjacent_log));
 }
 
 void open_candidate(const CaptureSettings& settings, SourceMatch& match) {
@@ -110,7 +123,7 @@ std::vector<SourceMatch> MatchJob::operator()() const {
   for (const Comparison::Kind kind :
        {Comparison::Kind::kExtension, Comparison::Kind::kPrefix, Comparison::Kind::kPartial}) {
     visit_pairs(readers, [&](const auto& reader, const CaptureHeader& header, SourceMatch& match) {
-      if (!matches_copies || !may_be_copy(header, match.candidate) ||
+      if (!matches_copies || !is_copy_of_log(*this, header, match.candidate) ||
           (!match.is_closed && !match.candidate.is_recovered) ||
           !resembles_generation(reader->get_state(), match.candidate))
         return;
@@ -122,7 +135,7 @@ std::vector<SourceMatch> MatchJob::operator()() const {
   }
   for (SourceMatch* match : open_matches) {
     const auto is_similar = [&](const GenerationState& state) {
-      return may_be_copy(state.header, match->candidate) &&
+      return is_copy_of_log(*this, state.header, match->candidate) &&
              resembles_generation(state, match->candidate);
     };
     match->resembles_generation =

@@ -46,7 +46,8 @@ struct MatchJob {
   std::vector<SourceCandidate> candidates;
   std::vector<std::shared_ptr<LogReader>> readers;  // Without a source, oldest first.
   std::vector<GenerationState> open_generations;
-  bool matches_copies = false;  // Every last source that is in the spool has been observed.
+  std::set<std::string> log_names;  // Of all generations.
+  bool matches_copies = false;      // Every last source that is in the spool has been observed.
 
   // Blocks. The result is in the order of `candidates`.
   std::vector<SourceMatch> operator()() const;

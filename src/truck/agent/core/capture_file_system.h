@@ -4,6 +4,7 @@
 
 #include <functional>
 #include <memory>
+#include <set>
 #include <string>
 #include <string_view>
 
@@ -48,11 +49,13 @@ struct CopyQuery {
   std::string log_name;
   std::int64_t min_modification_time_ns = 0;
   std::uint64_t max_decompressed_size = 0;
+  std::set<std::string> log_names;  // Of all generations.
 };
 
 // Returns true to end the search.
 using CopyVisitor = std::function<bool(const std::shared_ptr<SpoolFile>& file)>;
-// Blocks. Visits files outside the spool that have a rotated name of the log, the oldest first.
+// Blocks. Visits files outside the spool that have a rotated name of the log, and that no
+// other log may have produced; the oldest first.
 using CopyFinder = std::function<void(const CopyQuery& query, const CopyVisitor& visitor)>;
 
 }  // namespace haul::agent

@@ -4,15 +4,21 @@
 #include <absl/strings/str_split.h>
 #include <absl/strings/strip.h>
 #include <fcntl.h>
+#include <fnmatch.h>
+#include <glob.h>
 #include <sys/stat.h>
 #include <unistd.h>
 #include <zlib.h>
 
 #include <deque>
+#include <iomanip>
+#include <map>
 #include <set>
+#include <span>
+#include <sstream>
 
 #include "base/file.h"
-#include "truck/agent/core/spool_path.h"
+#include "truck/agent/capture/copy_identity.h"
 #include "truck/agent/io/descriptor_path.h"
 #include "truck/source/posix_file.h"
 
@@ -58,22 +64,78 @@ std::vector<fs::path> list_files(const fs::path& root, int max_depth) {
   return paths;
 }
 
-std::set<std::string> read_old_directories(const std::vector<fs::path>& logrotate_paths) {
+// A block of logrotate's configuration that has an `olddir`.
+struct RotationRule {
+  std::vector<std::string> patterns;
+  fs::path old_directory;  // If it is relative, it starts at the directory of the log.
+};
+
+// Quotes group words, as in logrotate.
+std::vector<std::string> split_words(absl::string_view line) {
+  std::string text(line);
+  std::ranges::replace(text, '\'', '"');
+  std::istringstream stream(text);
+  std::vector<std::string> words;
+  for (std::string word; stream >> std::quoted(word);) words.push_back(word);
+  return words;
+}
+
+std::vector<RotationRule> read_rotation_rules(const std::vector<fs::path>& logrotate_paths) {
   std::vector<fs::path> paths = logrotate_paths;
   for (const fs::path& path : logrotate_paths)
     std::ranges::copy(list_files(path, 0), std::back_inserter(paths));
-  std::set<std::string> directories;
+  std::vector<RotationRule> rules;
+  fs::path default_directory;
   for (const fs::path& path : paths) {
     const std::string text = read_file(path, kMaxConfigSize).value_or("");
+    RotationRule rule{.old_directory = default_directory};
+    bool is_in_block = false;
     for (absl::string_view line : absl::StrSplit(text, '\n')) {
       line = absl::StripAsciiWhitespace(line);
-      if (!absl::ConsumePrefix(&line, "olddir")) continue;
-      const std::size_t start = line.find_first_not_of(" \t=\"'");
-      if (start != absl::string_view::npos)
-        directories.emplace(line.substr(start, line.find_last_not_of("\"'") + 1 - start));
+      if (line.empty() || line.front() == '#') continue;
+      if (line == "}") {
+        if (!rule.old_directory.empty()) rules.push_back(rule);
+        rule = {.old_directory = default_directory};
+        is_in_block = false;
+      } else if (absl::ConsumePrefix(&line, "olddir") || absl::ConsumePrefix(&line, "noolddir")) {
+        line.remove_prefix(std::min(line.size(), line.find_first_not_of(" \t=\"'")));
+        rule.old_directory = std::string(line.substr(0, line.find_last_not_of("\"'") + 1));
+        if (!is_in_block) default_directory = rule.old_directory;
+      } else if (!is_in_block) {
+        is_in_block = absl::ConsumeSuffix(&line, "{");
+        if (is_in_block || !absl::ascii_isalpha(line.front()))
+          std::ranges::copy(split_words(line), std::back_inserter(rule.patterns));
+      }
     }
   }
-  return directories;
+  return rules;
+}
+
+fs::path resolve_path(const fs::path& path) {
+  std::error_code error;
+  return fs::weakly_canonical(path, error);
+}
+
+// The logs that `rules` rotate into each directory. `known_logs` count even if they are deleted.
+std::map<fs::path, std::set<std::string>> list_rotated_logs(
+    const std::vector<RotationRule>& rules, const std::set<std::string>& known_logs) {
+  std::map<fs::path, std::set<std::string>> logs;
+  for (const RotationRule& rule : rules) {
+    const auto add_log = [&](const fs::path& log) {
+      logs[(resolve_path(log.parent_path() / rule.old_directory) / "").parent_path()].insert(log);
+    };
+    for (const std::string& pattern : rule.patterns) {
+      glob_t matches{};
+      ::glob(pattern.c_str(), 0, nullptr, &matches);
+      for (const char* log : std::span(matches.gl_pathv, matches.gl_pathc))
+        add_log(resolve_path(log));
+      ::globfree(&matches);
+      for (const std::string& log : known_logs) {
+        if (::fnmatch(pattern.c_str(), log.c_str(), FNM_PATHNAME) == 0) add_log(log);
+      }
+    }
+  }
+  return logs;
 }
 
 // True for "can.log.1" and "can.1.log.gz", but not for "can-2.log.1", a copy of another log.
@@ -103,29 +165,52 @@ FileDescriptor decompress_file(const FileDescriptor& input, const fs::path& dire
   }
 }
 
+// By modification time.
+std::set<std::pair<std::int64_t, fs::path>> list_copies(const CopySearch& copy_search,
+                                                        const CopyQuery& query) {
+  const LogSearch& search = copy_search.search;
+  const fs::path spool_directory = resolve_path(search.spool_directory);
+  const fs::path log = spool_directory / query.log_name;
+  std::set<std::string> logs{log};
+  for (const std::string& name : query.log_names) logs.insert(spool_directory / name);
+  const std::vector<RotationRule> rules = read_rotation_rules(copy_search.logrotate_paths);
+  const auto rotated_logs = list_rotated_logs(rules, logs);
+  std::vector<fs::path> paths = list_files(resolve_path(spool_directory / ".."), kMaxDepth);
+  // Any file may be the log of another program, unless the agent has moved it there.
+  const std::string saved_directory = resolve_path(search.saved_directory) / "";
+  for (const fs::path& path : paths) {
+    if (saved_directory.empty() || !path.native().starts_with(saved_directory)) logs.insert(path);
+  }
+  std::set<fs::path> old_directories;
+  for (const RotationRule& rule : rules)
+    old_directories.insert(resolve_path(log.parent_path() / rule.old_directory));
+  for (const fs::path& directory : old_directories)
+    std::ranges::copy(list_files(directory, 0), std::back_inserter(paths));
+  const auto is_copy = [&](const fs::path& path) {
+    const auto entry = rotated_logs.find(path.parent_path());
+    if (entry == rotated_logs.end()) return has_unique_path(path, log, logs);
+    return has_unique_name(path, log, entry->second) &&
+           (entry->second.contains(log) || has_unique_path(path, log, logs));
+  };
+  std::set<std::pair<std::int64_t, fs::path>> copies;
+  for (const fs::path& path : paths) {
+    if (!has_name_or_extension(path, query.log_name) ||
+        !is_rotated_out_of_spool(search, path, query.log_name))
+      continue;
+    const auto stat = upload::read_stat_at(AT_FDCWD, path.c_str(), path).value_or(std::nullopt);
+    if (stat && stat->modification_time_ns >= query.min_modification_time_ns && is_copy(path))
+      copies.emplace(stat->modification_time_ns, path);
+  }
+  return copies;
+}
+
 }  // namespace
 
 void CopySearch::operator()(const CopyQuery& query, const CopyVisitor& visitor) const {
   const fs::path& spool_directory = search.spool_directory;
-  std::set<std::pair<std::int64_t, fs::path>> copies;  // By modification time.
-  const auto search_directory = [&](const fs::path& directory, int max_depth) {
-    std::error_code error;
-    for (const fs::path& path : list_files(fs::canonical(directory, error), max_depth)) {
-      if (!has_name_or_extension(path, query.log_name) ||
-          !is_rotated_out_of_spool(search, path, query.log_name))
-        continue;
-      const auto stat = upload::read_stat_at(AT_FDCWD, path.c_str(), path).value_or(std::nullopt);
-      if (stat && stat->modification_time_ns >= query.min_modification_time_ns)
-        copies.emplace(stat->modification_time_ns, path);
-    }
-  };
-  // A relative `olddir` starts at the directory of the log.
-  for (const std::string& directory : read_old_directories(logrotate_paths))
-    search_directory(spool_directory / get_directory(query.log_name) / directory, 0);
-  search_directory(spool_directory / "..", kMaxDepth);
   const auto close_counter = std::make_shared<WriteCloseCounter>();
   std::size_t copy_count = 0;
-  for (const auto& [time_ns, path] : copies) {
+  for (const auto& [time_ns, path] : list_copies(*this, query)) {
     if (++copy_count > kMaxCopyCount) return;
     FileDescriptor file(::open(path.c_str(), O_RDONLY | O_NOFOLLOW | O_NONBLOCK | O_CLOEXEC));
     if (file.is_valid() && path.extension() == ".gz")

@@ -11,7 +11,8 @@ namespace haul::agent {
 
 struct CopySearch {
   LogSearch search;
-  // Files, or directories of files. Each `olddir` in them is searched.
+  // Files, or directories of files. Each `olddir` in them is searched, and its block names its
+  // logs.
   std::vector<std::filesystem::path> logrotate_paths{"/etc/logrotate.conf", "/etc/logrotate.d"};
 
   // A CopyFinder. It also searches three levels below the parent of the spool, on one file system.

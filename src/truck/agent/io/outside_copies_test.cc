@@ -62,5 +62,64 @@ TEST_F(OutsideCopyTest, OtherFilesAreNotUploaded) {
   expect_version("sent");
 }
 
+TEST_F(OutsideCopyTest, CopyOfTheLogOfAnotherProgramIsNotUploaded) {
+  near_.write_file("other/engine.log", "");
+  near_.write_file("other/engine.log.1", "sent by an adjacent log");
+  far_.write_file("logs/engine.log", "");
+  far_.write_file("conf.d/other", fmt::format("{}/logs/*.log\n{{\nolddir {}/old/\n}}",
+                                              far_.directory.native(), near_.directory.native()));
+  near_.write_file("old/engine.log.1", "sent by a configured log");
+  expect_version("sent");
+}
+
+// Two logs have one base name and one header, and only can0 has a frame in its copy.
+class CommonHeaderTest : public OutsideCopyTest {
+ protected:
+  CommonHeaderTest() {
+    start_agent();
+    for (const std::string bus : {"can1", "can0"}) {
+      spool_.write_file(bus + "/frames.log", "header");
+      run_agent(2s);
+    }
+    stop_agent();
+    for (const std::string bus : {"can0", "can1"}) remove_all(spool_.directory / bus);
+  }
+
+  void expect_frames(const std::string& can0_content) {
+    start_agent();
+    run_agent(5min);
+    EXPECT_EQ(list_complete_versions("can0/frames.log"), std::vector{can0_content});
+    EXPECT_THAT(list_complete_versions("can1/frames.log"), testing::ElementsAre("header"));
+  }
+};
+
+TEST_F(CommonHeaderTest, DirectoryIdentifiesTheCopy) {
+  near_.write_file("old/can0/frames.log.1", "header frame");
+  expect_frames("header frame");
+}
+
+TEST_F(CommonHeaderTest, DirectoryIdentifiesTheCopyInTheSpool) {
+  spool_.write_file("can0/old/frames.log.1", "header frame");
+  expect_frames("header frame");
+}
+
+TEST_F(CommonHeaderTest, ConfigurationIdentifiesTheCopy) {
+  far_.write_file("conf.d/frames", fmt::format("'{}/spool/can0/*.log' {{\nolddir {}/old\n}}",
+                                               near_.directory.native(), far_.directory.native()));
+  far_.write_file("old/frames.log.1", "header frame");
+  expect_frames("header frame");
+}
+
+TEST_F(CommonHeaderTest, AmbiguousCopyContinuesNoLog) {
+  near_.write_file("old/frames.log.1", "header frame");
+  expect_frames("header");
+}
+
+TEST_F(CommonHeaderTest, AmbiguousCopyInTheSpoolKeepsItsName) {
+  spool_.write_file("old/frames.log.1", "header frame");
+  expect_frames("header");
+  EXPECT_THAT(list_complete_versions("old/frames.log.1"), testing::ElementsAre("header frame"));
+}
+
 }  // namespace
 }  // namespace haul::agent
