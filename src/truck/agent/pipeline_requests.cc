@@ -95,7 +95,10 @@ Expected<LocalReply> Pipeline::answer_request(const control::SubmissionQuery& qu
 }
 
 Expected<LocalReply> Pipeline::answer_request(const control::DrainQuery& query) {
-  if (drains_.start_drain(query.id)) request_scan();
+  if (drains_.start_drain(query.id)) {
+    request_scan();
+    captures_.request_reread();
+  }
   const bool is_complete = last_scan_ && !is_full_ && is_settled();
   LocalReply reply{
       .drain = drains_.update_drain(

@@ -172,6 +172,13 @@ void CaptureTable::request_poll(Generation& generation) {
   schedule_update();
 }
 
+void CaptureTable::request_reread() {
+  for (Generation& generation : generations_) {
+    ++generation.requested_reread_count;
+    request_poll(generation);
+  }
+}
+
 void CaptureTable::update_generation(Generation& generation) {
   if (generation.is_busy) return;
   if (generation.removal) std::exchange(generation.removal, nullptr)();
@@ -194,7 +201,8 @@ void CaptureTable::update_generation(Generation& generation) {
   }
   if (header.has_ended || (is_stopping_ && generation.pending_poll_count == 0)) return;
   const bool has_new_bytes =
-      generation.was_written || (generation.state.is_behind && !generation.state.error);
+      generation.was_written ||
+      ((generation.state.is_behind || generation.state.is_rereading) && !generation.state.error);
   TimePoint read_time = has_new_bytes ? generation.read_time + kMinReadInterval : kNever;
   if (generation.state.unscanned_size > 0 && !generation.state.error)
     read_time = std::min(read_time, generation.get_scan_budget().get_next_scan_time());
@@ -251,6 +259,7 @@ void CaptureTable::read_log(Generation& generation, bool is_poll) {
       .may_scan_growing_log = now >= generation.growing_log_budget.get_next_scan_time(),
       .may_scan_updated_log = now >= generation.updated_log_budget.get_next_scan_time(),
       .may_have_dirty_pages = is_poll && now < generation.modification_time + kWritebackTime,
+      .starts_reread = generation.started_reread_count < generation.requested_reread_count,
       .spare_id = context_.random.draw_u64()};
   run_job(
       generation, is_settled && !state.is_verified ? JobPurpose::kCompare : JobPurpose::kRead,
@@ -258,9 +267,12 @@ void CaptureTable::read_log(Generation& generation, bool is_poll) {
         reader.read_log(settings, request);
       },
       [this, &generation, is_poll, now, system_time = environment_.read_system_time(),
-       was_rotated = generation.is_rotated(), had_successor = has_successor(generation)] {
+       was_rotated = generation.is_rotated(), had_successor = has_successor(generation),
+       reread_count = generation.requested_reread_count,
+       has_budget = !request.starts_reread && !state.is_rereading] {
         generation.read_time = now;
-        if (generation.state.scanned_size > 0)
+        generation.started_reread_count = reread_count;
+        if (has_budget && generation.state.scanned_size > 0)
           generation.get_scan_budget().record_scan(now, context_.now,
                                                    generation.state.scanned_size);
         if (generation.pending_poll_count > 0) --generation.pending_poll_count;

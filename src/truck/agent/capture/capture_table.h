@@ -48,6 +48,8 @@ class CaptureTable final : public Task {
 
   // The generation's change handler runs after a poll that starts after this call.
   void request_poll(Generation& generation);
+  // Reads all of each log again, since a write through a mapping may leave no other trace.
+  void request_reread();
   // Returns true if no earlier generation could become the latest version after this one, even
   // without the state. Otherwise it marks their captures, and then runs the change handler.
   bool supersede_predecessors(Generation& generation);

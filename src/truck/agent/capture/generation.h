@@ -29,6 +29,8 @@ struct Generation {
   bool was_written = false;
   // Positive from a request for a poll until the end of a poll that started after it.
   unsigned pending_poll_count = 0;
+  std::uint64_t requested_reread_count = 0;
+  std::uint64_t started_reread_count = 0;  // As of the start of the last job that has ended.
   std::string other_path;
   std::set<std::string> link_paths;  // Hard links to the source, which are files of their own.
   std::uint8_t failure_count = 0;    // Of earlier attempts to open the source.
@@ -69,6 +71,12 @@ struct Generation {
   [[nodiscard]] bool is_rotated() const {
     return (!state.source && !is_opening) || !state.is_in_spool ||
            state.header.path != state.header.name;
+  }
+  // It has every byte that its source had at the last CaptureTable::request_reread().
+  [[nodiscard]] bool is_reread() const {
+    return !is_opening && !state.is_behind &&
+           (!state.source ||
+            (started_reread_count == requested_reread_count && !state.is_rereading));
   }
   // A file that has not been seen yet may still continue it.
   [[nodiscard]] bool awaits_source() const {

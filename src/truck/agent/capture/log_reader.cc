@@ -3,6 +3,7 @@
 #include <spdlog/spdlog.h>
 
 #include <algorithm>
+#include <limits>
 
 #include "truck/agent/spool/file_monitor.h"
 #include "truck/agent/state/instance_table.h"
@@ -15,6 +16,7 @@ constexpr std::uint64_t kMaxAppendSize = 16 * kMebibyte;
 // How many zeros a search for the end of a preallocated log reads: after a write, and at a poll.
 constexpr std::uint64_t kNearSearchSize = 16 * kKibibyte;
 constexpr std::uint64_t kFarSearchSize = 4 * kMebibyte;
+constexpr std::uint64_t kWholeSource = std::numeric_limits<std::uint64_t>::max();
 constexpr std::uint64_t kMaxSpaceMargin = 512 * kMebibyte;
 constexpr std::uint64_t kSpaceMarginDivisor = 20;  // Of the capacity.
 constexpr unsigned kWriteBackoffPollCount = 60;
@@ -57,10 +59,13 @@ void LogReader::read_log(const CaptureSettings& settings, const ReadRequest& req
   state_.scanned_size = 0;
   settings_ = settings;
   spare_id_ = request.spare_id;
+  state_.is_rereading |= request.starts_reread;
+  if (request.starts_reread) reread_end_.reset();
   Expected<> result = is_new_ ? open_source(settings, request) : Expected<>();
   if (result && request.is_poll) result = find_path(*settings.spool, request.other_path);
   const bool was_captured = header_.captured_size == header_.stat.size;
   if (result) result = update_content(settings, request);
+  if (result && state_.unscanned_size == 0 && !state_.is_behind) state_.is_rereading = false;
   if (was_captured && request.may_capture && header_.captured_size < header_.stat.size) {
     spdlog::warn("uploading {:?} without a capture, since {} has too little space or is unwritable",
                  header_.name, kCaptureDirectory);
@@ -167,8 +172,12 @@ Expected<> LogReader::update_content(const CaptureSettings& settings, const Read
   state_.suspects_update = header_.is_updated || (is_modified && *size == header_.stat.size) ||
                            (state_.suspects_update && state_.unscanned_size > 0);
   HAUL_TRY(append_bytes(*size, *usable_bytes, /*is_limited=*/true));
-  if (old_size > 0 && (is_modified || request.may_have_hidden_write ||
-                       (header_.is_updated && request.may_have_dirty_pages))) {
+  if (state_.is_rereading && !reread_end_) {
+    scan_offset_ = 0;
+    reread_end_ = old_size;
+    state_.unscanned_size = old_size;
+  } else if (old_size > 0 &&
+             (is_modified || request.may_have_hidden_write || request.may_have_dirty_pages)) {
     state_.unscanned_size = header_.captured_size;
   } else if (state_.unscanned_size > 0) {
     state_.unscanned_size += header_.captured_size - old_size;
@@ -226,6 +235,7 @@ Expected<std::uint64_t> LogReader::find_written_size(std::uint64_t source_size, 
     is_preallocated_ = is_zero(bytes);
   }
   if (!is_preallocated_) return source_size;
+  if (state_.is_rereading && !reread_end_) HAUL_TRY(search_zeros(size, source_size, kWholeSource));
   // An append is found at once, however many zeros precede it.
   HAUL_TRY(search_zeros(std::max(size, source_size - std::min(source_size, kSampleSize)),
                         source_size, kSampleSize));
@@ -244,8 +254,9 @@ Expected<std::uint64_t> LogReader::find_written_size(std::uint64_t source_size, 
 Expected<std::uint64_t> LogReader::search_zeros(std::uint64_t offset, std::uint64_t source_size,
                                                 std::uint64_t max_zero_count) {
   Buffer bytes;
-  for (std::uint64_t zero_count = 0; zero_count < max_zero_count && offset < source_size &&
-                                     nonzero_end_ <= header_.stat.size + kMaxAppendSize;
+  for (std::uint64_t zero_count = 0;
+       zero_count < max_zero_count && offset < source_size &&
+       (max_zero_count == kWholeSource || nonzero_end_ <= header_.stat.size + kMaxAppendSize);
        offset += bytes.size()) {
     offset = source_.watch->find_data(header_.start_offset + offset) - header_.start_offset;
     if (offset >= source_size) break;
@@ -482,7 +493,7 @@ void LogReader::release_source() {
 void LogReader::detach_source() {
   source_ = {};
   state_.source.reset();
-  state_.is_verified = state_.is_behind = false;
+  state_.is_verified = state_.is_behind = state_.is_rereading = false;
   state_.unscanned_size = 0;
   store_header();
 }

@@ -33,6 +33,7 @@ struct ReadRequest {
   bool may_scan_updated_log = false;
   // A writer with a mapping may have changed a page again, which leaves the modification time.
   bool may_have_dirty_pages = false;
+  bool starts_reread = false;  // Of the whole source, without a budget.
   std::uint64_t spare_id = 0;  // Random, for a capture of overwritten bytes.
 };
 
@@ -55,6 +56,7 @@ struct GenerationState {
   std::uint64_t unscanned_size = 0;  // Captured, and not compared since the last modification.
   bool suspects_update = false;      // The log is not known only to grow.
   std::uint64_t scanned_size = 0;    // In the last job.
+  bool is_rereading = false;
 };
 
 struct Comparison {
@@ -157,11 +159,12 @@ class LogReader {
   Buffer tail_;
   bool is_new_ = false;  // No read_log() has succeeded.
   bool is_preallocated_ = false;
-  std::uint64_t nonzero_end_ = 0;         // Of the last nonzero byte that a search has found.
-  std::uint64_t search_offset_ = 0;       // Where the next poll searches the preallocated zeros.
-  std::uint64_t scan_offset_ = 0;         // Where scan_for_updates() continues; it wraps around.
-  bool has_space_ = true;                 // On the disk, at the last read.
-  unsigned remaining_backoff_count_ = 0;  // Of polls after a failed write.
+  std::uint64_t nonzero_end_ = 0;            // Of the last nonzero byte that a search has found.
+  std::uint64_t search_offset_ = 0;          // Where the next poll searches the preallocated zeros.
+  std::uint64_t scan_offset_ = 0;            // Where scan_for_updates() continues; it wraps around.
+  std::optional<std::uint64_t> reread_end_;  // Empty until the reread has found the written size.
+  bool has_space_ = true;                    // On the disk, at the last read.
+  unsigned remaining_backoff_count_ = 0;     // Of polls after a failed write.
 };
 
 }  // namespace haul::agent

@@ -68,7 +68,8 @@ bool LogReader::has_unchanged_middle() {
 Expected<> LogReader::scan_for_updates(const ReadRequest& request) {
   std::uint64_t& unscanned_size = state_.unscanned_size;
   unscanned_size = std::min(unscanned_size, header_.captured_size);
-  if (!(state_.suspects_update ? request.may_scan_updated_log : request.may_scan_growing_log))
+  if (!state_.is_rereading &&
+      !(state_.suspects_update ? request.may_scan_updated_log : request.may_scan_growing_log))
     return {};
   const auto patch_chunk = [this](std::uint64_t offset, Bytes bytes) -> Expected<> {
     if (!source_.watch->has_token()) HAUL_TRY(check_samples());
@@ -82,6 +83,7 @@ Expected<> LogReader::scan_for_updates(const ReadRequest& request) {
     scan_offset_ += count;
     state_.scanned_size += count;
     unscanned_size -= count;
+    if (scan_offset_ >= reread_end_) state_.is_rereading = false;
   }
   return {};
 }

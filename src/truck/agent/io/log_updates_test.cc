@@ -1,4 +1,7 @@
 // Followed logs whose bytes are replaced in place.
+#include <fcntl.h>
+#include <sys/mman.h>
+
 #include <fstream>
 
 #include "truck/agent/io/testing/follow_fixture.h"
@@ -140,6 +143,58 @@ TEST_F(LogUpdateTest, OverwrittenBytesKeepTheRuleOfTheirLog) {
   start_agent();
   run_agent(10s);
   EXPECT_THAT(get_ingest().contents, IsEmpty());
+}
+
+// Its pages are dirty, so a further write causes no notification and moves no timestamp.
+class MappedLogTest : public FollowTest {
+ protected:
+  static constexpr std::size_t kSize = 24 * kMebibyte;
+
+  void SetUp() override {
+    spool_.write_file("engine.log", "");
+    resize_file(path_, kSize);
+    const FileDescriptor file(::open(path_.c_str(), O_RDWR | O_CLOEXEC));
+    mapping_ = static_cast<char*>(::mmap(nullptr, kSize, PROT_WRITE, MAP_SHARED, file.get(), 0));
+    ASSERT_NE(mapping_, MAP_FAILED);
+    std::fill_n(mapping_, kSize, '\0');
+    std::fill_n(mapping_, 20'000, 'a');
+    mapping_[10'000] = '\0';
+    start_agent();
+    run_until_committed(20'000);
+  }
+  ~MappedLogTest() override { ::munmap(mapping_, kSize); }
+
+  control::DrainStatus drain_agent() {
+    control::DrainStatus status;
+    EXPECT_TRUE(run_agent(1min, [&] {
+      agent_->handle_local_request(now_, control::DrainQuery{.id = 1},
+                                   [&](const auto& reply) { status = reply.value().drain; });
+      return status.is_scanned && status.pending_count == 0;
+    }));
+    return status;
+  }
+
+  char* mapping_ = nullptr;
+};
+
+TEST_F(MappedLogTest, FirstUpdateSurvivesATruncation) {
+  mapping_[10'000] = 'b';
+  run_agent(750ms);
+  resize_file(path_, 0);
+  run_agent(1min);
+  EXPECT_EQ(list_complete_versions("engine.log").at(0).at(10'000), 'b');
+}
+
+TEST_F(MappedLogTest, DrainWaitsForAnAppendAfterManyZeros) {
+  mapping_[20 * kMebibyte] = 'b';
+  EXPECT_EQ(drain_agent().blocked_count, 0U);
+  EXPECT_EQ(get_ingest().contents.begin()->second.bytes.size(), 20 * kMebibyte + 1);
+}
+
+TEST_F(MappedLogTest, DrainReportsAnUpdateOfAnIdleLog) {
+  run_agent(70s);
+  mapping_[10'000] = 'b';
+  EXPECT_EQ(drain_agent().blocked_count, 1U);
 }
 
 }  // namespace

@@ -58,9 +58,7 @@ bool DrainTracker::has_unsaved_bytes(Drain& drain, const Transfer& transfer) con
   const auto entry = drain.log_sizes.find(log->get_header().id);
   if (entry == drain.log_sizes.end()) return false;
   std::optional<std::uint64_t>& size = entry->second;
-  const bool is_read = log->read_time > drain.start_time || (!log->was_written && !log->is_busy);
-  if (!size && is_read && !log->is_opening && !log->state.is_behind)
-    size = log->get_header().stat.size;
+  if (!size && log->is_reread()) size = log->get_header().stat.size;
   return !size || log->get_header().is_updated || transfer.get_committed_bytes() < *size;
 }
 

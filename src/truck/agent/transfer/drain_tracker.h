@@ -21,7 +21,7 @@ class DrainTracker {
         budget_(budget),
         endpoint_(endpoint) {}
 
-  // Returns true if `id` is new. The caller then requests a scan.
+  // Returns true if `id` is new. The caller then requests a scan, and a reread of the logs.
   bool start_drain(std::uint64_t id);
   // Every file of the spool is known, from a scan that started at `scan_start_time` and later
   // changes. Precondition: start_drain() has just been called with `id`.
