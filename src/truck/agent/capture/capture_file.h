@@ -49,6 +49,8 @@ struct CaptureHeader {
   // Its source is a copy outside the spool, so other content of that file starts no generation.
   bool has_outside_copy = false;
   std::uint64_t patch_count = 0;  // Shows the need of a sync even if the stat is unchanged.
+  // Of the capture of its overwritten bytes, until the generation is complete; otherwise 0.
+  std::uint64_t overwritten_id = 0;
 
   // The name that selects its rule.
   [[nodiscard]] const std::string& get_log_name() const {
@@ -59,7 +61,7 @@ struct CaptureHeader {
               first_modification_time_ns, start_offset, prefix_state, captured_size,
               uncaptured_state, written_back_size, is_updated, is_source_short, is_complete,
               has_ended, gap_cause, is_gap_saved, has_unknown_order, lost_size, follows_overwrite,
-              has_overwritten_bytes, has_outside_copy, patch_count)
+              has_overwritten_bytes, has_outside_copy, patch_count, overwritten_id)
   bool operator==(const CaptureHeader&) const = default;
 };
 

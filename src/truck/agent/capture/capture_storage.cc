@@ -2,6 +2,7 @@
 #include <spdlog/spdlog.h>
 
 #include <algorithm>
+#include <map>
 #include <ranges>
 
 #include "truck/agent/capture/capture_table.h"
@@ -130,9 +131,23 @@ void CaptureTable::finish_loading(LoadResult result) {
     result.captures = {};
     cleanup_time_ = kNever;
   }
+  // An incomplete generation continues its capture of overwritten bytes.
+  std::map<std::uint64_t, std::shared_ptr<CaptureFile>> overwritten_captures;
   for (const std::shared_ptr<CaptureFile>& capture : *result.captures) {
-    next_number_ = capture->get_header().number + 1;
-    add_stored_generation({capture->get_header(), capture});
+    const CaptureHeader header = capture->get_header();
+    if (header.overwritten_id != 0 && !header.is_complete)
+      overwritten_captures[header.overwritten_id];
+  }
+  for (const std::shared_ptr<CaptureFile>& capture : *result.captures) {
+    const CaptureHeader header = capture->get_header();
+    next_number_ = header.number + 1;
+    overwritten_captures.contains(header.id) ? void(overwritten_captures[header.id] = capture)
+                                             : add_stored_generation({header, capture});
+  }
+  for (const Generation& generation : generations_) {
+    const auto entry = overwritten_captures.find(generation.get_header().overwritten_id);
+    if (entry != overwritten_captures.end())
+      generation.reader->set_overwritten_capture(entry->second);
   }
   for (const FileRecord& record : result.uncaptured_records) {
     // An absent volume claims its records.

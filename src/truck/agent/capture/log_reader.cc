@@ -360,6 +360,7 @@ void LogReader::mark_complete() {
   if (std::exchange(header_.is_updated, false) && state_.capture)
     std::ignore = state_.capture->sync();
   header_.is_complete = true;
+  header_.overwritten_id = 0;
 }
 
 Expected<> LogReader::verify_source(const CaptureSettings& settings, std::uint64_t usable_bytes) {

@@ -100,6 +100,10 @@ class LogReader {
   // Once the generation is complete: the bytes that its updates have replaced, if any. Does not
   // block.
   std::shared_ptr<CaptureFile> take_overwritten_capture();
+  // Before the first job: the capture of CaptureHeader::overwritten_id.
+  void set_overwritten_capture(std::shared_ptr<CaptureFile> capture) {
+    overwritten_capture_ = std::move(capture);
+  }
   // Why a generation that was loaded may lack bytes.
   [[nodiscard]] GapCause get_interruption_cause() const;
 
@@ -145,6 +149,8 @@ class LogReader {
   bool has_other_content();
   // Makes a durable copy of the capture up to `end_offset`.
   Expected<> preserve_bytes(std::uint64_t end_offset);
+  // Adds those of `old_bytes` that `new_bytes` replace, wherever that copy has a zero. Durable.
+  Expected<> fill_preserved_zeros(std::uint64_t offset, Bytes old_bytes, Bytes new_bytes);
   void begin_update();
 
   GenerationState state_;

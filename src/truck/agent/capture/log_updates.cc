@@ -109,7 +109,9 @@ Expected<> LogReader::patch_bytes(std::uint64_t offset, Bytes bytes) {
   const bool may_end =
       !header_.follows_overwrite || (!header_.has_unknown_order && !is_source_at(header_.name));
   state_.is_overwritten = may_end && has_other_content();
-  if (!state_.is_overwritten && !preserve_bytes(overwritten_end)) state_.is_overwritten = may_end;
+  if (!state_.is_overwritten && overwritten_end > 0 &&
+      !(fill_preserved_zeros(offset, old_bytes, bytes) && preserve_bytes(overwritten_end)))
+    state_.is_overwritten = may_end;
   if (state_.is_overwritten) return make_truncation_error();
   begin_update();
   ++header_.patch_count;
@@ -147,6 +149,9 @@ Expected<> LogReader::preserve_bytes(std::uint64_t end_offset) {
         CaptureFile::create_file(settings_.spool, *settings_.captures, header, settings_.boot_id);
     HAUL_TRY(capture);
     target = *capture;
+    header_.overwritten_id = header.id;
+    store_header();
+    std::ignore = state_.capture->sync();
   }
   HAUL_TRY(target->resize(size));
   for (std::uint64_t offset = old_size; offset < size; offset += kChunkSize) {
@@ -155,7 +160,32 @@ Expected<> LogReader::preserve_bytes(std::uint64_t end_offset) {
     if (!is_zero(bytes)) HAUL_TRY(target->write_bytes(offset, bytes));
   }
   header.stat.size = header.captured_size = size;
+  ++header.stat.change_time_ns;
   HAUL_TRY(target->write_header(header));
+  return target->sync();
+}
+
+Expected<> LogReader::fill_preserved_zeros(std::uint64_t offset, Bytes old_bytes, Bytes new_bytes) {
+  const std::shared_ptr<CaptureFile>& target = overwritten_capture_;
+  CaptureHeader header = target ? target->get_header() : CaptureHeader{};
+  if (offset >= header.captured_size) return {};
+  Buffer preserved(std::min<std::uint64_t>(old_bytes.size(), header.captured_size - offset));
+  HAUL_TRY(target->read_bytes(offset, preserved));
+  std::size_t first_index = preserved.size();
+  std::size_t end_index = 0;
+  for (std::size_t index = 0; index < preserved.size(); ++index) {
+    if (preserved[index] != 0 || old_bytes[index] == 0 || old_bytes[index] == new_bytes[index])
+      continue;
+    preserved[index] = old_bytes[index];
+    first_index = std::min(first_index, index);
+    end_index = index + 1;
+  }
+  if (end_index == 0) return {};
+  // It ends the id of an upload that has started before a power loss.
+  ++header.stat.change_time_ns;
+  HAUL_TRY(target->write_header(header));
+  HAUL_TRY(target->write_bytes(offset + first_index,
+                               Bytes(preserved).subspan(first_index, end_index - first_index)));
   return target->sync();
 }
 

@@ -113,6 +113,31 @@ TEST_F(LogUpdateTest, GradualOverwriteKeepsTheFirstContentAcrossAReboot) {
   EXPECT_TRUE(list_complete_versions("engine.log.overwritten") == std::vector{content_});
 }
 
+TEST_F(LogUpdateTest, FirstRecordOfAZeroFilledSlotIsPreserved) {
+  const std::string head(4096, 'h');
+  start_agent();
+  append_line(head + std::string(5, '\0') + "0");
+  for (const auto& [offset, text] : {std::pair(4101, "1"), {4096, "first"}, {4096, "later"}}) {
+    write_at(offset, text);
+    run_agent(1s);
+  }
+  run_until_empty();
+  EXPECT_THAT(list_complete_versions("engine.log"), ElementsAre(head + "later1"));
+  EXPECT_THAT(list_complete_versions("engine.log.overwritten"), ElementsAre(head + "first0"));
+}
+
+TEST_F(LogUpdateTest, RestartContinuesTheOverwrittenBytes) {
+  start_agent();
+  append_line("one two " + content_);
+  write_at(0, "ONE");
+  run_agent(3s);
+  start_agent();
+  run_agent(1s);
+  write_at(4, "TWO");
+  run_until_empty();
+  EXPECT_THAT(list_complete_versions("engine.log.overwritten"), ElementsAre("one two"));
+}
+
 TEST_F(LogUpdateTest, HeaderUpdateAfterTheRotationKeepsTheName) {
   start_agent();
   append_line("open " + std::string(100, 'a'));
