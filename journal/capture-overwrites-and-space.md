@@ -15,7 +15,7 @@ replaces captured bytes, and it has two branches:
 
 - It ends the generation, which is then immutable and has a gap record with the cause `overwrite`. The file's content starts the next one.
 - It first copies the capture, up to the last byte that it will replace, into a second capture, syncs that, and then patches. The copy is uploaded as
-  `NAME.overwritten`. Bytes beyond its end have never been replaced, so its size is the only state; no bitmap or record format is needed. It is a
+  `NAME.overwritten`. Bytes beyond its end have never been replaced, and a zero within it takes the first nonzero byte before that is replaced, so it needs no other state; no bitmap or record format is needed. It is a
   usable prefix of the log, and 16 bytes for a recorder that updates a counter in its header.
 
 The first branch is taken if three quarters of the first 4 KiB differ, or without space for the copy. That guess now chooses only the name of the bytes.
@@ -26,7 +26,11 @@ space it is patched without a copy, which is limit C.
 A generation of size N thus uploads at most 3 N: the partial version before its first update, `NAME.overwritten`, and the last content. Each of the at
 most two divisions adds a generation. A log that only grows writes nothing more to the card than before.
 
-## What no design can remove
+An independent test broke the invariant twice. A slot that was zero when it was copied never got its first record; `fill_preserved_zeros()` now adds it,
+at one sync for each such patch. And a start uploaded the copy and began another from the patched capture, so the latest `NAME.overwritten` had updated
+bytes. The log's header now names its copy until it is complete, and a start continues that copy.
+
+## What no bounded design can remove
 
 - **Intermediate contents.** A file of N bytes that is rewritten k times has had k N bytes. A database does that with each transaction, so keeping them all
   is [the unbounded upload of 0.2.0](bugs/updated_log_is_uploaded_repeatedly.md). Any bound in N must drop some, and a ring buffer looks like a database.
@@ -60,8 +64,14 @@ pace it, each with a burst of 32 s:
 | Updated before, or modified without new bytes | 128 MiB/s | 10% |
 | Any other | 4 MiB/s | 2% |
 
-The share matters for a log that is not in the page cache, where the rate alone would take most of an SD card's bandwidth. An updated log is also compared
+The share matters for a log that is not in the page cache, where the rate alone would take most of an SD card's bandwidth. Each log is also compared
 at each poll for a minute after its last modification, since a mapping moves the modification time only with the first write to a clean page.
+
+At first that applied only to logs with a known update, so the first one through a mapping was never found.
+
+A drain trusted the last poll unless a notification was pending, and so missed up to 500 ms of writes through a mapping. One more poll would still miss an
+update, and an append beyond 8 MiB of written zeros. A drain now requests a reread: one search of all preallocated zeros, and one pass outside the budgets,
+in the same jobs of 2 MiB. It therefore takes at least the time to read each followed log and its capture.
 
 A notification starts a pass even if the stat is unchanged, and so does each poll within a coarse timestamp. At first only a new stat did, and 1 of 1,000 seeds
 lost an update on FAT.
