@@ -295,7 +295,10 @@ def test_copies_continue_logs_without_o_append_after_a_restart(testbed):
     assert count_stored_bytes(agent) == sum(map(len, contents))
 
 
-@pytest.mark.parametrize("options", ["copytruncate", "copytruncate\ncompress", "renamecopy"])
+@pytest.mark.parametrize("options", [
+    "copytruncate", "copytruncate\ncompress", "renamecopy",
+    "copytruncate\ncompress\ncompresscmd /usr/bin/xz\ncompressext .xz",
+    "copytruncate\ncompress\ncompresscmd /usr/bin/zstd\ncompressext .zst"])
 def test_copy_outside_the_spool_continues_a_log_after_a_stop(testbed, options):
     agent = Agent(open_route(testbed), FOLLOW_RULE)
     path = agent.spool / "engine.log"

@@ -8,7 +8,6 @@
 #include <glob.h>
 #include <sys/stat.h>
 #include <unistd.h>
-#include <zlib.h>
 
 #include <deque>
 #include <iomanip>
@@ -19,7 +18,7 @@
 
 #include "base/file.h"
 #include "truck/agent/capture/copy_identity.h"
-#include "truck/agent/io/descriptor_path.h"
+#include "truck/agent/io/decompression.h"
 #include "truck/source/posix_file.h"
 
 namespace haul::agent {
@@ -140,29 +139,9 @@ std::map<fs::path, std::set<std::string>> list_rotated_logs(
 
 // True for "can.log.1" and "can.1.log.gz", but not for "can-2.log.1", a copy of another log.
 bool has_name_or_extension(fs::path path, const fs::path& log_name) {
-  if (path.extension() == ".gz") path.replace_extension();
+  if (has_compressed_extension(path)) path.replace_extension();
   return path.filename().native().starts_with(log_name.filename().native()) ||
          path.extension() == log_name.extension();
-}
-
-// Returns a file without a name in `directory`, which is invalid after any failure.
-FileDescriptor decompress_file(const FileDescriptor& input, const fs::path& directory,
-                               std::uint64_t max_size) {
-  const FileDescriptor output(::open(directory.c_str(), O_TMPFILE | O_RDWR | O_CLOEXEC, 0600));
-  const std::unique_ptr<gzFile_s, int (*)(gzFile)> stream(
-      ::gzopen(get_descriptor_path(input.get()).c_str(), "rbe"), ::gzclose);
-  if (!stream || !output.is_valid()) return {};
-  Buffer bytes(256 * kKibibyte);
-  for (std::uint64_t size = 0;;) {
-    const int count = ::gzread(stream.get(), bytes.data(), bytes.size());
-    // Only a descriptor without write access lets the file count as closed.
-    if (count == 0)
-      return FileDescriptor(
-          ::open(get_descriptor_path(output.get()).c_str(), O_RDONLY | O_CLOEXEC));
-    size += count;
-    if (count < 0 || size > max_size || ::write(output.get(), bytes.data(), count) != count)
-      return {};
-  }
 }
 
 // By modification time.
@@ -213,8 +192,8 @@ void CopySearch::operator()(const CopyQuery& query, const CopyVisitor& visitor) 
   for (const auto& [time_ns, path] : list_copies(*this, query)) {
     if (++copy_count > kMaxCopyCount) return;
     FileDescriptor file(::open(path.c_str(), O_RDONLY | O_NOFOLLOW | O_NONBLOCK | O_CLOEXEC));
-    if (file.is_valid() && path.extension() == ".gz")
-      file = decompress_file(file, spool_directory, query.max_decompressed_size);
+    if (file.is_valid() && has_compressed_extension(path))
+      file = decompress_file(file, path, spool_directory, query.max_decompressed_size);
     if (file.is_valid() && visitor(make_posix_spool_file(std::move(file), path, close_counter,
                                                          search.close_descriptor)))
       return;
