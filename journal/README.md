@@ -34,6 +34,7 @@ One file per design decision or [bug](#bugs), with its options, measurements and
 
 ## The truck
 
+- [The cellular bytes of a lone small file](lone-file-cost.md)
 - [Submitted files, drains and a maximum age](submissions.md)
 - [Poll the directories that have no notifications](directory-polls.md)
 - [Read a rotation's copy outside the spool](copies-outside-the-spool.md)
@@ -378,6 +379,7 @@ those written during the work on 0.2.1 are in `tests/reproductions` of commits 9
 - [A returning former holder ended the handoff of the other copy](bugs/returning_holder_hides_other_copy.md)
 - [A reused host that was killed after its refill blocked `list`](bugs/killed_reused_host_blocks_listing.md)
 - [A reused log file ranked below its predecessor](bugs/recycled_log_makes_older_content_latest.md)
+- [A reused upload id replaces a cataloged version's Seal (open while the archive is down)](bugs/reused_id_replaces_cataloged_seal.md)
 - [A revocation missed a renewal by the previous authority](bugs/revocation_misses_renewal_during_rotation.md)
 - [A revoked key stayed valid under another name](bugs/renewal_certifies_key_revoked_under_other_name.md)
 - [A revoked operator kept downloading](bugs/revoked_operator_keeps_downloading.md)
@@ -450,7 +452,7 @@ those written during the work on 0.2.1 are in `tests/reproductions` of commits 9
 - [ACKs above a `rate_limit` stalled a failover](bugs/acks_above_rate_limit_stall_failover.md)
 - [Above an RTT of 2.5 s, a truck uploaded but got no orders](bugs/long_rtt_blocks_orders.md)
 - [After a corrected prefix, a reboot stopped all uploads](bugs/reboot_after_prefix_correction_stops_uploads.md)
-- [After a failover to a slower link, an urgent file waits for queued bytes (open)](bugs/urgent_file_waits_behind_backlog_after_failover.md)
+- [After a failover to a slower link, an urgent file waited for queued bytes](bugs/urgent_file_waits_behind_backlog_after_failover.md)
 - [After a power loss, an empty file became the latest version](bugs/power_loss_makes_empty_file_latest.md)
 - [After a reload, a hard link was saved under its log's name](bugs/reload_saves_hard_link_under_log_name.md)
 - [After a reset, the pool discarded the handshake that was about to replace the connection](bugs/reset_discards_the_replacement.md)
@@ -587,6 +589,7 @@ those written during the work on 0.2.1 are in `tests/reproductions` of commits 9
 - [The backup of a truncated expendable log displaced newer files](bugs/truncated_backup_displaces_expendable_file.md)
 - [The console could not play a large evicted clip](bugs/console_cannot_play_large_evicted_clip.md)
 - [The copy of a deleted log was not made, or lost its name, rule or order](bugs/copies_of_deleted_logs.md)
+- [The copy of a generation that the agent never read is not uploaded (open)](bugs/copy_of_unread_generation_is_lost.md)
 - [The copy of a later log took the upload of an earlier one](bugs/later_copy_takes_upload_of_earlier_log.md)
 - [The correction of a fast boot cancelled that of a later step](bugs/fast_boot_cancels_step_correction.md)
 - [The correction of slow clocks made new files old](bugs/clock_step_ages_new_files.md)

@@ -12,4 +12,6 @@ The later Seal then wins the merge, so the earlier content is no longer listed, 
 **What stays open.** If the lookup fails, the upload continues, as it must for a new file. Nothing in an Open tells a new id from a reused one. An agent
 could say that it created the id in this run, and the servers could refuse the others meanwhile; agents of 0.2.1 cannot.
 
+**Until then** the default `catalog_delay` is 100 years in place of a day, so only tombstones leave the index. Restore `24h` with the fix.
+
 **Test.** `CatalogedSealTest`; its second test expects the failure.
