@@ -189,6 +189,18 @@ TEST_F(StoreTest, KeepsACopyThatAMergedSealContradictsUntilItIsDropped) {
   EXPECT_TRUE(upload_file(file).is_completed);
 }
 
+TEST_F(StoreTest, DropsACopyThatAnEmptySealContradicts) {
+  const TestFile empty_file = make_test_file("file", 0);
+  TestFile longer_file = make_test_file("file", 5000);
+  longer_file.key = empty_file.key;
+  upload_prefix(longer_file, 5000);
+  const UploadRecord record = merge_state(empty_file.key, empty_file.make_complete_state()).value();
+  ASSERT_TRUE(record.copy.is_mismatched());
+  wait_for_result<UploadRecord>(
+      [&](auto done) { get_store().drop_copy(record, DropReason::kMismatched, done); });
+  EXPECT_EQ(find_record(empty_file.key).copy, Copy{VerifiedCopy{0}});
+}
+
 TEST_F(StoreTest, VerifiesTheCopyAgainWhenAMergeReplacesTheSeal) {
   const TestFile shorter = make_test_file("file", 4000);
   TestFile longer = make_test_file("file", 5000);

@@ -63,12 +63,14 @@ void UploadTable::release_upload(ActiveUpload& upload) {
 
 void UploadTable::write_record(ActiveUpload& upload, StoredRecord stored) {
   UploadRecord& record = stored.record;
+  // An empty Seal verifies a dropped copy at once, which makes two transitions.
+  const bool is_dropped = record.copy.is_absent();
   if (record.state.seal && !record.state.is_removed()) record.copy.apply_seal(*record.state.seal);
   if (stored == upload.stored) return;
   if (is_new_save(upload.stored.record.state, record.state)) {
     record.age_anchor_ns = parts_.records.get_uptime().count();
   }
-  HAUL_CHECK(is_valid_transition(upload.get_copy(), record.copy));
+  HAUL_CHECK(is_dropped || is_valid_transition(upload.get_copy(), record.copy));
   HAUL_CHECK(record.copy.is_absent() || !record.state.is_removed());
   HAUL_CHECK((stored.copy_id != 0) == (record.copy.get_stored_size() > 0));
   HAUL_CHECK(!record.copy.is_verified() ||
