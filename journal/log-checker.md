@@ -36,3 +36,18 @@ had been idle for its settle time (seed 63004690): that generation had ended, an
 
 **A wrong fix.** That of 64000152 first counted a rotated file that was found late as a successor. The live log then had no order, and earlier generations completed after it
 (seed 67001247). Only that seed, replayed with and without the correction, has checked it.
+
+## Failed cluster seeds
+
+Each was replayed at its commit, with every open, Seal and completion printed.
+
+| Seed | Cause | Evidence |
+|---|---|---|
+| 7101293, 7200224 | [A retained log had no watch](bugs/retained_log_is_not_watched.md) | A scripted test |
+| 7102639 | [A log passed for its own copy](bugs/rotated_log_is_not_its_latest_version.md) | A scripted test |
+| 7110309, at 705f74a1 | That of 65001583 | It passes with that fix alone |
+| 7101040, at d8224dd2 | That of 63002300 | The trace; the commit lacks the fix |
+| 7101409, the same | That of 65001880 | The same |
+| 7101362, the same | The allowance of 63004690 | The same |
+| 7101373, the same | A removal failed at 19.98 s while the archive refused requests, and took effect after the audit's list at 22.03 s. Since 9f900267 the audit first waits for such removals | The same |
+| 7310070, at 19774ade | The checker. A log had finished, and was truncated, rewritten and deleted during a stop. The allowance of 63004690 required unsaved bytes in the very next state, which was the empty one | A scripted test |

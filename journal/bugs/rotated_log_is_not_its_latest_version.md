@@ -1,4 +1,4 @@
-# A log that a power loss returns to its earlier generation ranks below the lost generation (open)
+# A log that a power loss returns to its earlier generation ranks below the lost generation
 
 **Found by** `haul stress cluster --seed 7102639` at 456e94a1: P8 with `is_saved=true is_latest=false`. Replay it at that commit.
 
@@ -15,11 +15,11 @@
 | 20.25 s | Deleted | |
 
 **Cause.** The first guess, that the order is right and the check too strict, was wrong: the last 6,855 bytes of C were written after all of B.
-`InstanceTable::get_ordinal()` orders a name's versions by record number. The ordinals imply that the file matched the record of A, which precedes that of B,
-and that `reset_record()` made C under that number. That step is inferred from the code, and was not printed.
+A second guess blamed the matching of records. In fact the file had a rotated name and all bytes of A, so the agent took it for a `copytruncate` copy of A, whose capture
+still existed. A gap record for A, with the cause `truncation`, shows that.
 
 **Effect.** No byte is lost: C equals the deleted file. Until a later log of that name completes, `get` without `--sha256` returns B. In this seed one had.
 
-**Possible fix.** When a file returns to a record, and a later record of the same inode exists, give the file a new record instead of resetting the old one.
+**Fix.** The last source of a generation is no copy of an earlier one. The file is saved under its rotated name, as any rotated log without a known order.
 
-**Test.** None but that seed.
+**Test.** `CaptureScheduleTest.LogWhoseTruncationAPowerLossUndoesIsNoCopyOfItself`. The seed was not replayed with the fix.

@@ -117,6 +117,96 @@ TEST_F(CaptureScheduleTest, OvertakenLogStaysBehindIfTheStateIsLostAtTheNextComp
   expect_latest_size(first_, 3000, "engine.log");
 }
 
+// The file then extends the first generation, as a copy of that one would.
+TEST_F(CaptureScheduleTest, LogWhoseTruncationAPowerLossUndoesIsNoCopyOfItself) {
+  SimulatedSpool& spool = get_agent().get_spool();
+  get_agent().set_link_up(false);
+  const InodePtr log = spool.create_file("engine.log", Buffer(2000, 'a'));
+  ++log->writer_count;
+  cluster_.run_for(2s);
+  spool.write_file(*log, {});
+  cluster_.run_for(100ms);
+  spool.write_file(*log, Buffer(1000, 'b'));
+  cluster_.run_for(1500ms);
+  get_agent().kill_process();
+  spool.write_file(*log, Buffer(3000, 'a'));
+  spool.close_writer(log);
+  spool.move_file("engine.log", "engine.log.1");
+  get_agent().start_process();
+  get_agent().set_link_up(true);
+  ASSERT_TRUE(wait_for_uploads()) << get_agent().describe_state();
+  expect_latest_size(first_, 3000, "engine.log.1");
+}
+
+// The agent never reads the later bytes, so LogChecker must require no gap record.
+TEST_F(CaptureScheduleTest, FinishedLogThatIsRewrittenDuringAStopNeedsNoGapRecord) {
+  SimulatedSpool& spool = get_agent().get_spool();
+  get_agent().set_link_up(false);
+  const InodePtr log = spool.create_file("engine.log", Buffer(2000, 'a'));
+  cluster_.run_for(10s);
+  get_agent().kill_process();
+  spool.write_file(*log, {});
+  spool.write_file(*log, Buffer(1000, 'b'));
+  spool.delete_file("engine.log");
+  get_agent().start_process();
+  get_agent().set_link_up(true);
+  ASSERT_TRUE(cluster_.run_for(1s) && wait_for_uploads()) << get_agent().describe_state();
+  expect_latest_size(first_, 2000, "engine.log");
+}
+
+class RetainedLogTest : public CaptureScheduleTest {
+ protected:
+  void retain_log() {
+    spool_.set_removal_denied(true);
+    log_ = spool_.create_file("engine.log", Buffer(2000, 'a'));
+    wait_for_failed_removal();
+  }
+  void wait_for_failed_removal() {
+    ASSERT_TRUE(cluster_.run_until(
+        1min, [this] { return get_agent().describe_state().find("stays") != std::string::npos; }));
+  }
+  // The writer keeps the log open.
+  void append_to_retained_log() {
+    cluster_.run_for(100ms);
+    ++log_->writer_count;
+    spool_.write_file(*log_, Buffer(3000, 'a'));
+  }
+  void expect_appended_bytes() {
+    spool_.close_writer(log_);
+    spool_.set_removal_denied(false);
+    ASSERT_TRUE(cluster_.run_for(1s) && wait_for_uploads(2min)) << get_agent().describe_state();
+    expect_latest_size(first_, 3000, "engine.log");
+  }
+
+  SimulatedSpool& spool_ = get_agent().get_spool();
+  InodePtr log_;
+};
+
+TEST_F(RetainedLogTest, AppendedBytesSurviveADeletion) {
+  retain_log();
+  append_to_retained_log();
+  cluster_.run_for(300ms);
+  spool_.delete_file("engine.log");
+  expect_appended_bytes();
+}
+
+TEST_F(RetainedLogTest, AppendedBytesSurviveAnImmediateDeletion) {
+  retain_log();
+  append_to_retained_log();
+  spool_.delete_file("engine.log");
+  expect_appended_bytes();
+}
+
+TEST_F(RetainedLogTest, LogIsWatchedAfterARestart) {
+  retain_log();
+  get_agent().kill_process();
+  get_agent().start_process();
+  wait_for_failed_removal();
+  append_to_retained_log();
+  spool_.delete_file("engine.log");
+  expect_appended_bytes();
+}
+
 // Uses one capture file directly, on a spool without an agent.
 class CaptureFileTest : public testing::Test {
  protected:

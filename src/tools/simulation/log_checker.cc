@@ -185,9 +185,16 @@ std::optional<std::size_t> LogChecker::find_lost_byte(const FileInstance& instan
 bool LogChecker::was_finished(const FileInstance& instance) const {
   const std::vector<State>& states = logs_.at(instance.number).states;
   for (std::size_t index = states.size() - 1; index > 0; --index) {
-    if (states[index].time - states[index - 1].time >= timing_.settle_time &&
-        has_saved_bytes(instance, states[index - 1].content) &&
-        !has_saved_bytes(instance, states[index].content))
+    const State& idle_state = states[index - 1];
+    if (states[index].time - idle_state.time < timing_.settle_time ||
+        !has_saved_bytes(instance, idle_state.content))
+      continue;
+    // A truncation may precede the later bytes.
+    const auto later_state =
+        std::find_if(states.begin() + std::ptrdiff_t(index), states.end(), [&](const State& state) {
+          return !to_string_view(idle_state.content).starts_with(to_string_view(state.content));
+        });
+    if (later_state != states.end() && !has_saved_bytes(instance, later_state->content))
       return true;
   }
   return false;

@@ -2,6 +2,7 @@
 #include <algorithm>
 
 #include "truck/agent/capture/capture_table.h"
+#include "truck/agent/spool/file_monitor.h"
 
 namespace haul::agent {
 namespace {
@@ -11,10 +12,60 @@ constexpr Duration kMatchInterval = 200ms;
 constexpr Duration kCopyTimeout = 3s;
 constexpr Duration kOpenCopyTimeout = 1min;
 constexpr std::size_t kMaxCandidateCount = 1024;
+constexpr std::size_t kMaxRetainedLogCount = 1024;  // Each holds a descriptor.
 
 }  // namespace
 
+// The watch of a directory reports no write until the writer closes the file.
+void CaptureTable::watch_retained_log(const std::string& path, const FileStat& stat) {
+  const auto has_file = [stat](const RetainedLog& log) {
+    return is_same_file(log.candidate.stat, stat);
+  };
+  jobs_.submit_job(
+      [settings = make_settings(), path, stat] {
+        RetainedLog log{{.path = path, .stat = stat, .log_name = path}};
+        log.candidate.file = open_observed_file(*settings.spool, {path}, stat).value_or(nullptr);
+        if (!log.candidate.file) return log;
+        log.watch = settings.captures->watch_log(log.candidate.file);
+        return log;
+      },
+      [this, has_file](RetainedLog log) {
+        const auto has_source = [&](const Generation& generation) {
+          return !generation.is_removed && (generation.state.source || generation.is_opening) &&
+                 is_same_file(generation.state.version.stat, log.candidate.stat);
+        };
+        if (!log.watch || observer_ == nullptr || retained_logs_.size() >= kMaxRetainedLogCount ||
+            std::ranges::any_of(retained_logs_, has_file) ||
+            std::ranges::any_of(generations_, has_source))
+          return;
+        // It finds the changes that preceded the watch.
+        observer_->request_observation(log.candidate.path);
+        retained_logs_.push_back(std::move(log));
+      });
+}
+
+void CaptureTable::resume_retained_logs(const std::string& path,
+                                        const std::optional<FileStat>& stat) {
+  std::vector<SourceCandidate> written_logs;
+  for (RetainedLog& log : retained_logs_) {
+    const bool is_same = stat && is_same_file(*stat, log.candidate.stat);
+    if (!is_same && log.candidate.path != path) continue;
+    if (log.was_written || (is_same && !is_unmodified(*stat, log.candidate.stat))) {
+      written_logs.push_back(log.candidate);
+    } else if (!is_same) {
+      // The notification of a write may follow that of the deletion.
+      log.expiry_time = std::min(log.expiry_time, context_.now + kCopyTimeout);
+      schedule_update(log.expiry_time);
+    }
+  }
+  for (SourceCandidate& candidate : written_logs) {
+    candidate.observation_time = candidate.modification_time = context_.now;
+    if (has_room()) start_generation(candidate);
+  }
+}
+
 bool CaptureTable::route_observation(const std::string& path, const std::optional<FileStat>& stat) {
+  resume_retained_logs(path, stat);
   const auto has_file = [&](const Generation& generation) {
     return stat && !generation.is_removed && (generation.state.source || generation.is_opening) &&
            is_same_file(*stat, generation.state.version.stat);

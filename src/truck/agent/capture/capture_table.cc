@@ -35,6 +35,7 @@ CaptureTable::CaptureTable(SpoolContext& context, const AgentEnvironment& enviro
 
 void CaptureTable::set_observer(CaptureObserver* observer) {
   observer_ = observer;
+  retained_logs_.clear();
   for (Generation& generation : generations_) {
     if (observer != nullptr && !generation.is_removed) observer->handle_generation(generation);
   }
@@ -57,6 +58,8 @@ void CaptureTable::process(TimePoint now) {
   std::erase_if(generations_, [this](const Generation& generation) {
     return generation.is_removed && !generation.file && !is_syncing_;
   });
+  retained_logs_.remove_if([now](const RetainedLog& log) { return log.expiry_time <= now; });
+  for (const RetainedLog& log : retained_logs_) schedule_update(log.expiry_time);
   if (!is_stopping_) match_candidates();
   for (Generation& generation : generations_) update_generation(generation);
   sync_captures();
@@ -111,6 +114,10 @@ void CaptureTable::start_generation(const SourceCandidate& candidate, std::uint6
     other.is_superseded |=
         other.log_name == candidate.log_name && other.observation_time < candidate.observation_time;
   }
+  retained_logs_.remove_if(
+      [&](const RetainedLog& log) { return is_same_file(log.candidate.stat, candidate.stat); });
+  for (RetainedLog& log : retained_logs_)
+    log.candidate.is_superseded |= log.candidate.log_name == candidate.log_name;
   generation.is_opening = true;
   generation.modification_time = candidate.modification_time;
   observer_->handle_generation(generation);
@@ -152,6 +159,10 @@ std::set<std::string> CaptureTable::list_log_names() const {
 }
 
 void CaptureTable::handle_write(std::uint64_t inode) {
+  for (RetainedLog& log : retained_logs_) {
+    if (log.candidate.stat.inode == inode && !std::exchange(log.was_written, true))
+      observer_->request_observation(log.candidate.path);
+  }
   for (Generation& generation : generations_) {
     if (generation.state.version.stat.inode != inode) continue;
     generation.was_written = true;

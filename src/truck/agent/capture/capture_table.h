@@ -43,6 +43,8 @@ class CaptureTable final : public Task {
   bool route_observation(const std::string& path, const std::optional<FileStat>& stat);
   // For any other file; `log_name` is as in SourceCandidate. Returns true if it takes the file.
   bool offer_file(const std::string& path, const QueuedFile& file, const std::string& log_name);
+  // For a saved log that could not be deleted. Its next write starts a generation.
+  void watch_retained_log(const std::string& path, const FileStat& stat);
   void handle_write(std::uint64_t inode);
   void handle_scan_end();
 
@@ -66,6 +68,12 @@ class CaptureTable final : public Task {
 
  private:
   struct LoadResult;
+  struct RetainedLog {
+    SourceCandidate candidate;
+    std::shared_ptr<LogWatch> watch;
+    bool was_written = false;
+    TimePoint expiry_time = kNever;  // Set once the file has left its path.
+  };
 
   // Each holds up to two descriptors.
   static constexpr std::size_t kMaxGenerationCount = 4096;
@@ -91,6 +99,7 @@ class CaptureTable final : public Task {
   void apply_state(Generation& generation, GenerationState state);
   void handle_poll(Generation& generation);
   void release_source(Generation& generation, bool is_superseded);
+  void resume_retained_logs(const std::string& path, const std::optional<FileStat>& stat);
   [[nodiscard]] bool may_end_generation(const Generation& generation);
   void match_candidates();
   void handle_match(const SourceMatch& match, std::list<SourceCandidate>::iterator position);
@@ -103,6 +112,7 @@ class CaptureTable final : public Task {
   CaptureObserver* observer_ = nullptr;
   std::list<Generation> generations_;  // Oldest first.
   std::list<SourceCandidate> candidates_;
+  std::list<RetainedLog> retained_logs_;
   std::shared_ptr<CaptureJournal> journal_ = std::make_shared<CaptureJournal>();
   std::vector<std::string> erased_paths_;  // Of empty captures that could not be unlinked.
   std::uint64_t next_number_ = 1;

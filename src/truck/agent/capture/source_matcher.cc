@@ -33,6 +33,14 @@ bool resembles_generation(const GenerationState& state, const SourceCandidate& c
 bool is_copy_of_log(const MatchJob& job, const CaptureHeader& header,
                     const SourceCandidate& candidate) {
   if (!may_be_copy(header, candidate)) return false;
+  // A power loss may undo a truncation. The log then extends an earlier generation, although its
+  // last bytes are the newest.
+  const auto is_later_source = [&](const std::shared_ptr<LogReader>& reader) {
+    const CaptureHeader& other = reader->get_state().header;
+    return other.name == header.name && other.number > header.number &&
+           is_last_source(other, candidate.path, candidate.stat);
+  };
+  if (std::ranges::any_of(job.readers, is_later_source)) return false;
   if (candidate.is_recovered) return candidate.log_name == header.name;
   // No rule may follow that log.
   const std::string adjacent_log = get_directory(candidate.path) + get_base_name(header.name);

@@ -80,6 +80,9 @@ bool Dispatcher::update_transfer(Transfer& transfer) {
     backlog_.put_file(transfer.get_path(), transfer.get_file(), *outcome->state,
                       outcome->ready_time);
   }
+  if (outcome->state == FileState::kRetained && !transfer.get_file().is_held() &&
+      context_.config.spool.rules.find_rule(transfer.get_path()).follows)
+    captures_.watch_retained_log(transfer.get_path(), transfer.get_file().stat);
   end_handler_(transfer.get_path(), transfer.get_file().stat);
   return true;
 }

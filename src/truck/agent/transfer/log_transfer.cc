@@ -47,7 +47,14 @@ std::optional<std::uint64_t> LogTransfer::find_stored_record() const {
   // It may be the record of an earlier generation of the same file.
   const bool is_usable = number && instances.get_record(*number).is_followed &&
                          (header.has_unknown_order || !instances.find_successor(*number));
-  return is_usable ? number : std::nullopt;
+  if (!is_usable) return std::nullopt;
+  // The record of a retained log is superseded, but a write has made that log the latest again.
+  if (generation_->is_opening && generation_->state.source && !header.has_unknown_order &&
+      instances.get_record(*number).is_complete) {
+    instances.erase_record(*number);
+    return std::nullopt;
+  }
+  return number;
 }
 
 LogTransfer::~LogTransfer() {
