@@ -178,6 +178,26 @@ TEST_F(PathSignalTest, ScatteredLossInAReclaimConfirmsOtherFlowsUntilTheNextOne)
   EXPECT_EQ(experiment_.get_evidence(), Evidence::kNone);
 }
 
+TEST_F(PathSignalTest, RandomLossEndsAConfirmedYieldAndModerateLossStartsTheNextOne) {
+  yield_behind_policer();
+  acknowledge_segments(100, kBaseRtt, 8);
+  ASSERT_EQ(experiment_.get_evidence(), Evidence::kConfirmed);
+  acknowledge_segments(20'000, kBaseRtt, 50);
+  for (int count = 0; count < 200; ++count) {
+    acknowledge_segments(200, kBaseRtt, 50);
+    ASSERT_EQ(experiment_.get_evidence(), Evidence::kNone) << "count=" << count;
+  }
+  acknowledge_segments(200, kBaseRtt, 8);
+  EXPECT_TRUE(experiment_.is_yielding());
+}
+
+TEST_F(PathSignalTest, LossInATinyQueueStartsAYieldButNoContention) {
+  overflow_queue(4ms);
+  acknowledge_segments(250, 54ms, 8);
+  EXPECT_EQ(experiment_.get_evidence(), Evidence::kSuspected);
+  EXPECT_FALSE(is_contended());
+}
+
 TEST_F(PathSignalTest, LossInOneHoleConfirmsNoOtherFlows) {
   yield_behind_policer();
   Round round{.acked_bytes = 30 * kMss, .lost_bytes = 20 * kMss, .loss_count = 8, .hole_count = 1};
