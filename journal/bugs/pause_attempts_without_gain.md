@@ -43,4 +43,16 @@ The test of the volatile cell failed under most combinations of these changes, w
 
 [A later fix](stalled_connection_competes_with_replacement.md) removed about a sixth of the failures on slow links, and lists further attempts.
 
+**Seed 4265: the copy waits behind a backlog.** A multipath and a plain connection carry alternate ranges on one link, whose uplink fails at 0.8 s with
+about 64 kB unconfirmed on each. At 11.1 s the multipath connection joins a link of 280 kbit/s, and must reinject its bytes in order. From 11.35 s the prefix awaits a
+range that only the plain connection has sent. The multipath one has no room for the copy until 13.4 s, and the copy arrives at about 13.9 s. It does not count as stalled,
+since it delivers later ranges and holds no copy, so no replacement opens. Two changes were tried on this seed alone, and neither was kept:
+
+| Change | Result |
+|---|---|
+| A connection is stalled while the prefix awaits a range whose carriers have no path | The replacement's SYN leaves at 13.1 s, which is too late |
+| Such a backlog is an obstruction, without the stall timeout and the replacement cost | The SYN leaves at 12.0 s, but the first ranges are lost on the link that the reinjection fills; they arrive at 13.6 s |
+
+The next step is the second change together with a pause of the obstructed connection until its replacement has delivered the range.
+
 **Tests.** The expected failures in `tests/test_stress.py`.

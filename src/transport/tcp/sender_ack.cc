@@ -24,7 +24,7 @@ struct Sender::AckResult {
   TimePoint prior_rack_send_time;
   std::optional<DeliverySnapshot> newest_snapshot;
   bool has_advanced = false;
-  bool has_cumulative_retransmission = false;
+  bool has_filled_hole = false;      // The cumulative ACK covers a segment that was declared lost.
   bool is_newest_ambiguous = false;  // It was retransmitted, and either copy may have arrived.
 };
 
@@ -66,7 +66,7 @@ bool Sender::handle_ack(TimePoint now, const Ack& ack) {
 
   // After a timeout, the sample may include an outage in which the ACKs were lost.
   if (result.newest_snapshot && !result.is_newest_ambiguous && !was_timed_out &&
-      (has_usable_sack() || !result.has_cumulative_retransmission)) {
+      (has_usable_sack() || !result.has_filled_hole)) {
     result.sample.rtt = now - result.sample.acked_send_time;
     rtt_.add_sample(*result.sample.rtt);
   }
@@ -103,7 +103,8 @@ void Sender::apply_cumulative_ack(const Ack& ack, AckResult& result) {
   while (!scoreboard_.empty() && scoreboard_[0].get_range().end <= acked_offset_) {
     const SentSegment& segment = scoreboard_[0];
     if (segment.state != SegmentState::kSacked) record_delivery(segment, result);
-    result.has_cumulative_retransmission |= segment.is_retransmitted;
+    // A proxy may split a partial ACK, whose second part then precedes the next retransmission.
+    result.has_filled_hole |= segment.is_retransmitted || segment.state == SegmentState::kLost;
     scoreboard_.pop_front();
   }
   sacked_.remove_below(scoreboard_.empty() ? acked_offset_ : scoreboard_[0].offset);
@@ -111,10 +112,9 @@ void Sender::apply_cumulative_ack(const Ack& ack, AckResult& result) {
   // Duplicate ACKs have already counted the segments above the hole.
   const std::uint64_t counted_bytes = std::min(duplicate_ack_bytes_, released_bytes);
   result.sample.acked_bytes -= std::min(result.sample.acked_bytes, counted_bytes);
-  duplicate_ack_bytes_ =
-      result.has_cumulative_retransmission
-          ? std::min(duplicate_ack_bytes_ - counted_bytes, sent_offset_ - acked_offset_)
-          : 0;
+  duplicate_ack_bytes_ = result.has_filled_hole ? std::min(duplicate_ack_bytes_ - counted_bytes,
+                                                           sent_offset_ - acked_offset_)
+                                                : 0;
 
   if (fills_hole && released_bytes > 0) learn_sack_correction(released_bytes, result);
   if (ack.sack_blocks.empty()) foreign_blocks_.clear();
@@ -269,8 +269,7 @@ void Sender::recover_without_sack(const Ack& ack, AckResult& result) {
   if (scoreboard_.get_sent_count() == 0 || ack.offset != acked_offset_) return;
   std::size_t loss_count = 0;
   if (result.has_advanced) {
-    if (result.has_cumulative_retransmission && recovery_end_offset_ > 0)
-      mark_missing_segments(result.sample);
+    if (result.has_filled_hole && recovery_end_offset_ > 0) mark_missing_segments(result.sample);
   } else if (ack.is_pure && !ack.has_signal && get_bytes_in_flight() > get_mss()) {
     duplicate_ack_bytes_ += get_mss();
     result.sample.acked_bytes += get_mss();

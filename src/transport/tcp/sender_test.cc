@@ -202,6 +202,13 @@ TEST_F(SenderWithoutSackTest, RetransmitsTheRestOfABurstAfterOnePartialAck) {
   EXPECT_THAT(run_for(50ms), ElementsAre(1, 2, 3, 4));
 }
 
+TEST_F(SenderWithoutSackTest, RetransmitsTheNextHoleAfterASplitPartialAck) {
+  for (int index = 0; index < 3; ++index) acknowledge(0, start_time_);
+  acknowledge(1, start_time_ + 110ms);  // Declares segment 1 lost.
+  acknowledge(4, start_time_ + 110ms);
+  EXPECT_THAT(run_for(50ms), testing::Contains(4));
+}
+
 TEST_F(SenderWithoutSackTest, BacksOffWhileDuplicateAcksOutlastItsRetransmissions) {
   std::size_t retransmission_count = 0;
   for (int index = 0; index < 1000; ++index) {
