@@ -11,6 +11,7 @@ from harness import Route
 from harness.agents import Agent
 from harness.files import write_random_file
 from harness.ingest_tier import IngestTier
+from harness.mounts import make_hosts_wrapper
 from harness.namespaces import SEARCH_PATH
 from harness.processes import wait_until
 from harness.streams import PORT, SERVER_V4, SERVER_V6, Topology, Transfer, format_address
@@ -33,14 +34,6 @@ def start_pipe(testbed, namespace, *arguments, wrapper=()):
     if "--listen" in arguments:
         process.wait_for_log("listening")
     return process
-
-
-def make_hosts_wrapper(testbed, hosts):
-    """Returns a command prefix that resolves names only from `hosts`, inside `ip netns exec`."""
-    (testbed.directory / "hosts").write_text(hosts + "\n")
-    (testbed.directory / "nsswitch.conf").write_text("hosts: files\n")
-    return ["sh", "-ec", 'for name in hosts nsswitch.conf; do mount --bind "$0/$name" "/etc/$name"'
-            '; done; exec "$@"', testbed.directory]
 
 
 def start_nat64_gateway(testbed, router, prefix):

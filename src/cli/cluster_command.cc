@@ -21,6 +21,7 @@ constexpr double kMaxLocalServerCount = 100;
 struct MapOptions {
   cluster_runtime::EtcdConfig etcd;
   cluster::ServerEntry server;
+  std::string peer;
   std::string map_file;
   std::string lost_name;
   double timeout_seconds = 86'400;
@@ -108,7 +109,7 @@ Expected<> show_map(const MapOptions& options) {
     const auto report = reports->find(server.name);
     fmt::print(kRow, server.name, server.zone, to_string(server.state),
                report != reports->end() && report->second.is_alive ? "alive" : "missing",
-               server.listen_address.to_string(), server.peer_address.to_string());
+               server.listen_address.to_string(), server.format_peer());
   }
   fmt::print("map version {}, epoch {}\n", map->version, map->epoch);
   if (const auto servers = list_unfinished_servers(*map, *reports); !servers.empty()) {
@@ -180,14 +181,17 @@ void add_addition_command(Command& parent) {
   auto options = add_handoff_options(command);
   command.add_option("--listen", &options->server.listen_address, "Its address for trucks")
       .require();
-  command.add_option("--peer", &options->server.peer_address, "Its address for servers").require();
+  command.add_option("--peer", &options->peer, "Its address or host name for servers")
+      .set_value_name("HOST:PORT")
+      .require();
   command.add_option("--aliases", &options->server.aliases, "Its further addresses for trucks");
   command.add_option("--zone", &options->server.zone, "Its failure domain");
   command
       .add_option("--replace-lost", &options->lost_name,
                   "Also drain this member, whose disk is gone, as `remove --lost` does")
       .set_value_name("NAME");
-  command.set_action([options] {
+  command.set_action([options]() -> Expected<> {
+    HAUL_TRY(cluster_runtime::parse_peer(options->peer, options->server));
     MapRegistry registry(options->etcd);
     return finish_change(registry, *options,
                          start_addition(registry, options->server, options->lost_name),

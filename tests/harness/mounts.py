@@ -35,3 +35,11 @@ def mount_exfat(testbed: Testbed, directory: Path) -> Path:
         file.truncate(64 << 20)
     run_checked([shutil.which("mkfs.exfat", path=SEARCH_PATH), image])
     return mount_file_system(testbed, directory, "-t", "exfat-fuse", "-o", "loop", image)
+
+
+def make_hosts_wrapper(testbed: Testbed, hosts: str) -> list[object]:
+    """Returns a command prefix that resolves names only from `hosts`, inside `ip netns exec`."""
+    (testbed.directory / "hosts").write_text(hosts + "\n")
+    (testbed.directory / "nsswitch.conf").write_text("hosts: files\n")
+    return ["sh", "-ec", 'for name in hosts nsswitch.conf; do mount --bind "$0/$name" "/etc/$name"'
+            '; done; exec "$@"', testbed.directory]

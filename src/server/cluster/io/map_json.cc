@@ -7,6 +7,7 @@
 #include <nlohmann/json.hpp>
 
 #include "base/file.h"
+#include "transport/io/name_resolver.h"
 
 namespace haul::cluster_runtime {
 namespace {
@@ -63,28 +64,35 @@ Expected<catalog::ClusterId> parse_cluster_id(const std::string& text) {
   return id;
 }
 
+// Redirects carry addresses, and a server's resolver may answer differently from a truck's.
+Expected<SocketAddress> parse_truck_address(std::string_view key, const std::string& text) {
+  Expected<SocketAddress> address = parse_socket_address(text);
+  if (address || !runtime::parse_host_port(text)) return address;
+  return make_error(ErrorCause::kInvalidArgument,
+                    "{}={:?} must be an IP address and a port, since trucks are redirected to it; "
+                    "only peer may have a host name",
+                    key, text);
+}
+
 Expected<ServerEntry> convert_server(const Json& object) {
   HAUL_TRY(
       check_keys(object, {"name", "zone", "listen", "peer", "state", "aliases", "should_rejoin"}));
-  const auto listen_address = parse_socket_address(object.at("listen").get<std::string>());
+  const auto listen_address = parse_truck_address("listen", object.at("listen").get<std::string>());
   HAUL_TRY(listen_address);
-  const auto peer_address = parse_socket_address(object.at("peer").get<std::string>());
-  HAUL_TRY(peer_address);
   const auto state = parse_state(object.value("state", "active"));
   HAUL_TRY(state);
-  std::vector<SocketAddress> aliases;
+  ServerEntry server{.name = object.at("name").get<std::string>(),
+                     .zone = object.value("zone", ""),
+                     .listen_address = *listen_address,
+                     .state = *state,
+                     .should_rejoin = object.value("should_rejoin", false)};
+  HAUL_TRY(parse_peer(object.at("peer").get<std::string>(), server));
   for (const std::string& text : object.value("aliases", std::vector<std::string>())) {
-    const auto alias = parse_socket_address(text);
+    const auto alias = parse_truck_address("aliases", text);
     HAUL_TRY(alias);
-    aliases.push_back(*alias);
+    server.aliases.push_back(*alias);
   }
-  return ServerEntry{object.at("name").get<std::string>(),
-                     object.value("zone", ""),
-                     *listen_address,
-                     *peer_address,
-                     *state,
-                     std::move(aliases),
-                     object.value("should_rejoin", false)};
+  return server;
 }
 
 Expected<> read_servers(const Json& object, const char* key, std::vector<ServerEntry>& servers) {
@@ -105,7 +113,7 @@ Json format_servers(const std::vector<ServerEntry>& servers) {
     entries.push_back({{"name", server.name},
                        {"zone", server.zone},
                        {"listen", server.listen_address.to_string()},
-                       {"peer", server.peer_address.to_string()},
+                       {"peer", server.format_peer()},
                        {"state", to_string(server.state)}});
     if (server.should_rejoin) entries.back()["should_rejoin"] = true;
     for (const SocketAddress& alias : server.aliases)
@@ -149,6 +157,15 @@ Expected<ClusterMap> parse_map(std::string_view text) {
   } catch (const Json::exception& error) {
     return make_error(ErrorCause::kInvalidArgument, "{}", error.what());
   }
+}
+
+Expected<> parse_peer(std::string_view text, ServerEntry& server) {
+  const Expected<runtime::HostPort> peer = runtime::parse_host_port(text);
+  HAUL_TRY(peer);
+  const Expected<IpAddress> ip = parse_ip_address(peer->host);
+  server.peer_address = {ip.value_or(IpAddress()), peer->port};
+  server.peer_host_name = ip ? "" : absl::AsciiStrToLower(peer->host);
+  return {};
 }
 
 Expected<ClusterMap> read_map_file(const std::filesystem::path& path) {

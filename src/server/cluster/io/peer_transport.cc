@@ -11,6 +11,7 @@
 #include "os/runtime/socket.h"
 #include "os/runtime/thread_attributes.h"
 #include "server/cluster/io/peer_connection.h"
+#include "server/cluster/io/peer_resolver.h"
 
 namespace haul::cluster_runtime {
 namespace {
@@ -29,6 +30,7 @@ struct OutgoingFrame {
   SocketAddress address;
   PeerFrame frame;
   bool is_in_other_zone = false;
+  std::string host_name;  // If set, `address` has only the port.
 };
 
 struct IncomingMessage {
@@ -113,6 +115,19 @@ class PeerTransport::Worker final : private Task {
          loop_.get_time() - connection->get_activity_time() >= kReconnectDelay);
     if (connection && item.frame.channel == cluster::Channel::kControl)
       log_sender_state(item, *connection);
+    if (!item.host_name.empty()) {
+      // Otherwise a name with several addresses would reconnect for every frame.
+      const bool is_delayed = connection && connection->is_closed() && !should_reconnect;
+      const std::optional<SocketAddress> address =
+          is_delayed
+              ? std::nullopt
+              : resolver_.select_address({item.host_name, item.address.port}, connection.get());
+      if (!address) {
+        ++dropped_frame_count;
+        return;
+      }
+      item.address = *address;
+    }
     if (!connection || should_reconnect || connection->get_address() != item.address) {
       connection = std::make_unique<PeerConnection>(
           loop_, tls_context_, item.recipient, item.address, own_address_,
@@ -126,7 +141,10 @@ class PeerTransport::Worker final : private Task {
   }
 
   void check_connections() {
-    for (auto& [recipient, connection] : senders_) connection->check_health(tls_context_);
+    for (auto& [recipient, connection] : senders_) {
+      if (connection) connection->check_health(tls_context_);
+    }
+    resolver_.remove_unused_names();
     receivers_.remove_if([&](PeerConnection& connection) {
       connection.check_health(tls_context_);
       if (connection.is_closed()) log_receiver_failure(connection);
@@ -163,6 +181,8 @@ class PeerTransport::Worker final : private Task {
   runtime::Channel<IncomingMessage> incoming_;
   const PeerConnection::Handlers handlers_;
   tls::Context tls_context_;
+  PeerResolver resolver_{loop_};
+  // Null until the recipient's host name has resolved.
   std::map<std::pair<ServerId, cluster::Channel>, std::unique_ptr<PeerConnection>> senders_;
   std::set<const std::unique_ptr<PeerConnection>*> written_senders_;  // In this turn.
   std::list<PeerConnection> receivers_;
@@ -179,6 +199,8 @@ Expected<std::unique_ptr<PeerTransport>> PeerTransport::start(
   auto listener = runtime::open_socket(runtime::get_address_family(listen_address.ip), SOCK_STREAM);
   HAUL_TRY(listener);
   runtime::set_socket_option(*listener, SOL_SOCKET, SO_REUSEADDR, 1);
+  if (!listen_address.ip.is_v4())
+    runtime::set_socket_option(*listener, IPPROTO_IPV6, IPV6_V6ONLY, 0);
   HAUL_TRY(runtime::bind_socket(*listener, listen_address));
   if (::listen(listener->get(), SOMAXCONN) != 0) {
     return make_system_error(ErrorCause::kInvalidArgument, "cannot listen for peers on {}",
@@ -206,8 +228,8 @@ void PeerTransport::send_frame(ServerId recipient, const cluster::ServerEntry* e
       recipient_indexes_.try_emplace(recipient, recipient_indexes_.size()).first->second;
   Worker& worker = *workers_[index % workers_.size()];
   if (entry != nullptr) {
-    worker.send_frame(
-        {recipient, entry->name, entry->peer_address, std::move(frame), is_in_other_zone});
+    worker.send_frame({recipient, entry->name, entry->peer_address, std::move(frame),
+                       is_in_other_zone, entry->peer_host_name});
   } else if (const auto announced = announced_addresses_.find(recipient);
              announced != announced_addresses_.end()) {
     worker.send_frame({recipient, "", announced->second, std::move(frame)});

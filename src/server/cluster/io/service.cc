@@ -3,6 +3,7 @@
 #include <fmt/format.h>
 #include <spdlog/spdlog.h>
 
+#include "os/runtime/socket.h"
 #include "server/cluster/io/code_pages.h"
 #include "server/cluster/io/etcd_agent.h"
 #include "server/cluster/io/map_json.h"
@@ -89,7 +90,13 @@ Expected<> Service::apply_static_map(ServiceConfig& config) {
                       "membership changes need etcd",
                       config.map_file);
   }
-  if (!config.peer_listen_address) config.peer_listen_address = server->peer_address;
+  if (!config.peer_listen_address) {
+    // For a host name, which need not resolve yet, this is [::]. A kernel may lack IPv6.
+    config.peer_listen_address = server->peer_address;
+    if (!server->peer_host_name.empty() && !runtime::open_socket(AF_INET6, SOCK_STREAM)) {
+      config.peer_listen_address->ip = IpAddress::from_v4(0);
+    }
+  }
   return node_->update_map(*map);
 }
 

@@ -30,7 +30,13 @@ Expected<> validate_server(const ServerEntry& server) {
                       server.name, server.aliases.size(), kMaxAliasCount);
   }
   std::vector<SocketAddress> addresses = server.aliases;
-  addresses.insert(addresses.begin(), {server.listen_address, server.peer_address});
+  addresses.insert(addresses.begin(), server.listen_address);
+  if (server.peer_host_name.empty()) {
+    addresses.push_back(server.peer_address);
+  } else if (server.peer_address.port == 0) {
+    return make_error(ErrorCause::kInvalidArgument, "peer {} of server {} needs a port",
+                      server.format_peer(), server.name);
+  }
   for (const SocketAddress& address : addresses) {
     if (address.port == 0 || address.ip.is_unspecified()) {
       return make_error(ErrorCause::kInvalidArgument,
@@ -129,6 +135,11 @@ std::string_view to_string(ServerState state) {
   return kNames.at(static_cast<std::size_t>(state));
 }
 
+std::string ServerEntry::format_peer() const {
+  return peer_host_name.empty() ? peer_address.to_string()
+                                : fmt::format("{}:{}", peer_host_name, peer_address.port);
+}
+
 const ServerEntry* ClusterMap::find_server(std::string_view name) const {
   auto server = std::ranges::find(servers, name, &ServerEntry::name);
   return server == servers.end() ? nullptr : &*server;
@@ -167,14 +178,14 @@ Expected<> validate_map(const ClusterMap& map) {
                       kMaxInterruptedHandoffCount);
   }
   std::set<ServerId> ids;
-  std::set<SocketAddress> peer_addresses;
+  std::set<std::pair<std::string_view, SocketAddress>> peers;
   for (const ServerEntry& server : map.servers) {
     HAUL_TRY(validate_server(server));
     if (!ids.insert(compute_server_id(server.name)).second ||
-        !peer_addresses.insert(server.peer_address).second) {
+        !peers.emplace(server.peer_host_name, server.peer_address).second) {
       return make_error(ErrorCause::kInvalidArgument,
                         "server name {} or peer address {} occurs twice", server.name,
-                        server.peer_address.to_string());
+                        server.format_peer());
     }
   }
   const auto active_count =
@@ -279,6 +290,7 @@ Expected<ClusterMap> change_addresses(ClusterMap map, const ServerEntry& server)
   HAUL_TRY(entry);
   (*entry)->listen_address = server.listen_address;
   (*entry)->peer_address = server.peer_address;
+  (*entry)->peer_host_name = server.peer_host_name;
   (*entry)->aliases = server.aliases;
   return require_valid_map(std::move(map));
 }

@@ -47,8 +47,13 @@ struct ServerEntry {
   std::vector<SocketAddress> aliases;
   // It was drained because partitions had lost two replicas, and is added again when it returns.
   bool should_rejoin = false;
+  // If set, other servers resolve this lower-case name, and peer_address has only the port.
+  std::string peer_host_name;
 
-  HAUL_FIELDS(name, zone, listen_address, peer_address, state, aliases, should_rejoin)
+  HAUL_FIELDS(name, zone, listen_address, peer_address, state, aliases, should_rejoin,
+              peer_host_name)
+  // HOST:PORT, as in a map file.
+  [[nodiscard]] std::string format_peer() const;
   [[nodiscard]] bool is_in_handoff() const {
     return state != ServerState::kActive && state != ServerState::kDrained;
   }

@@ -4,6 +4,7 @@
 
 #include <set>
 
+#include "base/tagged_codec.h"
 #include "server/cluster/map/supervision.h"
 
 namespace haul::cluster {
@@ -131,6 +132,28 @@ TEST(SupervisionTest, ChangesAnAddressWithoutALeaseOrAHandoff) {
   EXPECT_EQ(next.servers[1], server);
   EXPECT_EQ(next.epoch, map.epoch);
   EXPECT_TRUE(check_succession(map, next));
+}
+
+TEST(SupervisionTest, ChangesOnlyAPeerHostName) {
+  ClusterMap map = make_map(3, 1);
+  map.servers[1].peer_host_name = "old.example";
+  ServerEntry server = map.servers[1];
+  server.peer_host_name = "new.example";
+  const ClusterMap next = plan_addition(map, {}, server).value();
+  EXPECT_EQ(next.servers[1], server);
+  EXPECT_EQ(decode_tagged<ClusterMap>(encode_tagged(next)), next);
+}
+
+struct Format2Server {
+  ServerEntry entry;
+  HAUL_FIELDS(entry.name, entry.zone, entry.listen_address, entry.peer_address, entry.state,
+              entry.aliases)
+};
+
+// The fingerprint of a map is a hash of this encoding.
+TEST(ClusterMapTest, ServerWithoutAHostNameKeepsTheEncodingOfFormat2) {
+  const Format2Server stored{make_server(1, 0)};
+  EXPECT_EQ(encode_tagged(stored.entry), encode_tagged(stored));
 }
 
 }  // namespace

@@ -382,7 +382,7 @@ Expected<ClusterMap> plan_addition(const ClusterMap& map, const ServerReports& r
   if (existing != nullptr && existing->zone == server.zone) {
     // A server at another address than the map's holds no lease.
     if (existing->listen_address != server.listen_address ||
-        existing->peer_address != server.peer_address || existing->aliases != server.aliases) {
+        existing->format_peer() != server.format_peer() || existing->aliases != server.aliases) {
       Expected<ClusterMap> next = change_addresses(map, server);
       return next && existing->is_member() ? add_lost_declaration(std::move(*next)) : next;
     }

@@ -19,6 +19,8 @@ Buffer encode_member(const ServerEntry& server) {
   Encoder encoder(member);
   encoder.write(server.name);
   encoder.write(server.peer_address);
+  // Archives hold the tags of members without a host name, which must keep their encoding.
+  if (!server.peer_host_name.empty()) encoder.write(server.peer_host_name);
   return member;
 }
 
