@@ -73,5 +73,5 @@ Resuming on every loss after a refusal was the first idea. It would delete an al
   get a tombstone without a purge, and now fails the purge directly. `TombstoneCoversOnlyTheAttemptsThatItSaw` now drops only the tombstone's messages.
 - A version without a manifest is decided in the index alone, so that an outage does not keep the disks full, and so is any version while the archive is full. An executor
   that is paused across a restore of all replicas could then [still commit its tombstone](bugs/delayed_tombstone_ignores_hold_after_restore.md).
-- A DELETE whose reply was lost can outlast a lock and then a new hold. No protocol can recall it.
+- A DELETE whose reply was lost can outlast a lock and then a new hold. It cannot be recalled, but [the hold could copy the object](bugs/delayed_delete_outlasts_hold.md).
 - `hold add` lists the truck's matching versions within one request.

@@ -1,6 +1,5 @@
 """Records that have left the index for catalog segments in the archive."""
 
-import hashlib
 import json
 import os
 import shutil
@@ -251,34 +250,58 @@ def test_a_copy_without_checkpoints_can_be_rebuilt_after_its_verification(testbe
     check_downloads(tier.servers[0], files)
 
 
+def find_traces(tier, target, files):
+    """Returns the files of the archive and the servers with a name or a hash of `files`."""
+    patterns = [pattern for path, sha256 in files.items()
+                for pattern in (path.name.encode(), sha256.encode(), bytes.fromhex(sha256))]
+    traces = []
+    for directory in [target.directory, *(server.data_directory for server in tier.servers)]:
+        for file in directory.rglob("*"):
+            try:
+                content = file.read_bytes() if file.name != "access.log" else b""
+            except (FileNotFoundError, IsADirectoryError):
+                continue
+            if file.parent.name == "segments":
+                content = decompress_segment(content)
+            traces += [file for pattern in patterns if pattern in content]
+    return traces
+
+
+def erase_files(tier, files):
+    for path in files:
+        result = tier.servers[0].run_admin("erase", "--truck", "truck-1", "--prefix", path.name,
+                                           "--yes")
+        assert result.returncode == 0, result.stderr
+
+
 @each_server_count
-def test_erasure_forgets_the_name_and_the_hash(testbed, server_count):
-    name, target = "driver-jane-doe.mp4", DirectoryTarget(testbed)
+@pytest.mark.parametrize("moment", ["after_eviction", "in_segment"])
+def test_erasure_forgets_the_name_and_the_hash(testbed, server_count, moment):
+    target = DirectoryTarget(testbed)
     tier = IngestTier(testbed, make_config(target, SETTINGS), server_count)
     kept_files = export_files(tier, {"kept": 1000}, seed=3)
-    [(path, sha256)] = export_files(tier, {name: 1000}).items()
-    tier.wait_for_metric("exported_uploads", 0)
-    patterns = [name.encode(), sha256.encode(), hashlib.sha256(path.read_bytes()).digest()]
-
-    def find_traces():
-        traces = []
-        for directory in [target.directory, *(server.data_directory for server in tier.servers)]:
-            for file in directory.rglob("*"):
-                try:
-                    content = file.read_bytes() if file.name != "access.log" else b""
-                except (FileNotFoundError, IsADirectoryError):
-                    continue
-                if file.parent.name == "segments":
-                    content = decompress_segment(content)
-                traces += [file for pattern in patterns if pattern in content]
-        return traces
-
-    assert any(file.parent.name == "segments" for file in find_traces())
-    result = tier.servers[0].run_admin("erase", "--truck", "truck-1", "--prefix", name, "--yes")
-    assert result.returncode == 0, result.stderr
-    wait_until(lambda: not find_traces(), "the end of every trace")
+    files = export_files(tier, {"driver-jane-doe.mp4": 1000})
+    if moment == "in_segment":
+        tier.wait_for_metric("exported_uploads", 0)
+        assert any(file.parent.name == "segments" for file in find_traces(tier, target, files))
+    erase_files(tier, files)
+    wait_until(lambda: not find_traces(tier, target, files), "the end of every trace")
     check_downloads(tier.servers[0], kept_files)
     assert not any(read_status(server)["warnings"] for server in tier.servers)
+
+
+def test_erasure_forgets_the_name_and_the_hash_without_eviction(testbed):
+    target = DirectoryTarget(testbed)
+    tier = IngestTier(testbed, make_config(target, SETTINGS + "\nevict = false"), 1)
+    files = write_files(testbed, {"driver-jane-doe.mp4": 1000})
+    tier.send_files(list(files))
+    wait_until(lambda: list_uploads(tier.servers[0])[0]["export_key"], "the export")
+    erase_files(tier, files)
+    try:
+        wait_until(lambda: not find_traces(tier, target, files), "the end of every trace")
+    except TimeoutError:
+        pytest.xfail("journal/bugs/erasure_keeps_names.md")
+    pytest.fail("the bug is fixed: close journal/bugs/erasure_keeps_names.md")
 
 
 def list_names(server, *arguments):

@@ -3,7 +3,8 @@
 import pytest
 
 from harness.agents import save_through_agent
-from harness.export_checks import check_downloads, export_files, make_config, write_files
+from harness.export_checks import (check_downloads, export_files, make_config, wait_for_eviction,
+                                   write_files)
 from harness.ingest_tier import IngestTier
 from harness.releases import get_previous_binary
 from harness.s3_stub import S3Stub, make_error
@@ -58,8 +59,11 @@ def test_nothing_waits_for_the_old_manifests_after_an_upgrade(testbed, server_co
     tier.start()
     files = write_files(testbed, {"new": 1000})
     tier.send_files(list(files))
+    tier.wait_for_metric("stored_bytes", 0)
     check_downloads(tier.servers[0], files)
+    # Only a list of all trucks waits for the check.
     wait_for_archive_check(tier)
+    wait_for_eviction(tier)
 
 
 @pytest.mark.parametrize("reboots", [True, False])

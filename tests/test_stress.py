@@ -113,26 +113,11 @@ def test_check_history_names_a_malformed_line(testbed):
     assert 'line 2: operation is "copy"' in result.stderr
 
 
-def test_checker_accepts_the_removal_of_a_delayed_attempt(testbed):
-    result = testbed.run_haul("stress", "cluster", "--seed", 61002154)
-    assert result.returncode == 0, result.stdout
-
-
-def test_agent_survives_the_end_of_a_log_while_it_inspects_a_copy(testbed):
-    result = testbed.run_haul("stress", "cluster", "--seed", 140002979, timeout_s=1200)
-    assert result.returncode == 0, result.stdout
-
-
-@pytest.mark.parametrize("seed", [95000099, 120001168, 120004723])
-def test_handoff_finishes_despite_an_unreadable_only_copy(testbed, seed):
-    result = testbed.run_haul("stress", "cluster", "--seed", seed, timeout_s=1200)
-    assert result.returncode == 0, result.stdout
-
-
-# See journal/bugs/{slow,fast}_clock_hides_manifest_from_restore.md and
-# journal/bugs/damaged_uncommitted_copy_blocks_handoff.md.
-@pytest.mark.parametrize("seed", [91000727, 91001163, 93000870, 93004390])
-def test_rare_cluster_seed_keeps_the_promises(testbed, seed):
+# Each failed under an earlier generator. They now draw other runs, so they are no regression tests;
+# journal/simulation-seeds.md names what covers each bug.
+@pytest.mark.parametrize("seed", [61002154, 91000727, 91001163, 93000870, 93004390, 95000099,
+                                  120001168, 120004723, 140002979])
+def test_further_cluster_seed_keeps_the_promises(testbed, seed):
     result = testbed.run_haul("stress", "cluster", "--seed", seed, timeout_s=1200)
     assert result.returncode == 0, result.stdout
 

@@ -15,4 +15,4 @@ a removal ended and was told nothing. Every other check still dates an attempt b
 
 **Rejected.** Excusing every ordinal below a removed one would trust the product's order, and hide a later upload that got a low ordinal.
 
-**Test.** `test_stress.py::test_checker_accepts_the_removal_of_a_delayed_attempt`.
+**Test.** None since the seed [draws another run](../simulation-seeds.md). The bug could only return as a false alarm.

@@ -11,4 +11,4 @@ returns. Since 73e85057, the update of a possible copy searches that vector for 
 
 **Cost.** None.
 
-**Test.** The seed, in `tests/test_stress.py`.
+**Test.** None since the seed [draws another run](../simulation-seeds.md). The transfers are now in a `std::list`, where `std::erase_if` moves no element.

@@ -1,4 +1,4 @@
-# Erasure keeps names, sizes and hashes
+# Erasure keeps names, sizes and hashes (open without eviction)
 
 **Found by.** Code review (RS21).
 
@@ -21,4 +21,6 @@
 of it stay, among them 24 bits of the name's own. Without eviction there is no catalog, and the names still stay.
 
 **Test.** `test_erasure_forgets_the_name_and_the_hash`. It replaces a script that looked directly after `erase`, and so demanded more than the 30 days
-of the design; it waits with a `catalog_delay` of 0, and also searches the decompressed segments.
+of the design; it waits with a `catalog_delay` of 0, and also searches the decompressed segments. It erases directly after the eviction, and also a record in a segment.
+A variant with a restart after `erase` kept the name for its whole 60 s, as a tombstone from before a start waits five minutes for late writes.
+`test_erasure_forgets_the_name_and_the_hash_without_eviction` is the expected failure.

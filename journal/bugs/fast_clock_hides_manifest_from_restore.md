@@ -24,7 +24,8 @@ showed that this is the archive's scrub, which deletes the objects of late PUTs 
 
 **Not examined.** No downgrade to 0.2.0 was run with the new entry.
 
-**Test.** `RebuildTest.RestoreStartsAtTheMedianTimeIfTheLastKeyWasAhead`.
+**Test.** Manifest streams have replaced the keys by time. `DrainedWriterScheduleTest.BackupsFromFastClocksRestoreALaterRemoval` and
+`ManifestStreamTest.ARestoreReadsExactlyTheManifestsBeyondItsCursors` cover them, and `tests/test_manifest_streams.py` covers the old keys.
 
 ## A second seed
 

@@ -17,5 +17,5 @@ median.
 
 [A later fix](fast_clocks_hide_manifest_from_restore.md) covers a writer whose median is slow too.
 
-**Test.** `RebuildTest.ManifestSequenceFollowsTheMedianIfTheOwnClockIsSlow`, `MedianClockTest.OneWrongClockChangesNoEstimate`, and the seed
-in `tests/test_stress.py`.
+**Test.** Manifest streams have replaced the keys by time. `DrainedWriterScheduleTest.BackupsFromFastClocksRestoreALaterRemoval` and
+`ManifestStreamTest.ARestoreReadsExactlyTheManifestsBeyondItsCursors` cover them, and `tests/test_manifest_streams.py` covers the old keys.

@@ -13,4 +13,4 @@ replica. It [shortened a committed prefix](drain_of_damaged_last_copy_shortens_p
 
 **Fix.** After 13 consecutive read errors, the handoff skips the copy as it does a damaged one, so its size keeps counting.
 
-**Test.** Seeds 95000099, 120001168 and 120004723 in `tests/test_stress.py`; `LastCopyOfTailTest`.
+**Test.** `UnreadableOnlyCopyTest`, `LastCopyOfTailTest`. Seeds 95000099, 120001168 and 120004723 now [draw other runs](../simulation-seeds.md).

@@ -1,4 +1,5 @@
 // Commits with two replicas down, the voters behind them, and restarts that resume.
+#include <gtest/gtest-spi.h>
 #include <gtest/gtest.h>
 
 #include <algorithm>
@@ -174,6 +175,23 @@ TEST_F(SevenServerTest, AnOldHostIsNotResumedAfterAnotherHasRun) {
   cluster_.run_for(5s);
   EXPECT_FALSE(is_current(first_));
   EXPECT_TRUE(has_error(cluster_.read_file(second_, file_), ErrorCause::kUnavailable));
+}
+
+// An expected failure; see journal/bugs/voter_change_forgets_epoch.md.
+TEST(VoterChangeTest, AnEpochSurvivesTheDrainOfOneHolderAndTheWipeOfTheOther) {
+  TestCluster cluster({.spare_count = 1, .partition_count = 4});
+  const ingest::ReserveRequest request{make_test_file("file", 1).key.truck, "", 1};
+  const ClusterMap map = add_server(cluster.get_map(), cluster.make_entry(3)).value();
+  cluster.publish_map(drain_server(map, "server-0", false).value());
+  cluster.run_for(5s);
+  cluster.isolate_servers({2, 3});
+  const Ordinal used = cluster.reserve_ordinal(1, request).value();
+  cluster.publish_map(finish_handoff(cluster.get_map()));
+  cluster.wipe_server(1);
+  cluster.isolate_servers({});
+  cluster.run_for(10s);
+  const Ordinal next = cluster.reserve_ordinal(1, request).value();
+  EXPECT_NONFATAL_FAILURE(EXPECT_GT(next.get_epoch(), used.get_epoch()), "get_epoch");
 }
 
 class OutagePlanTest : public ::testing::Test {

@@ -14,6 +14,10 @@ class ForkTest : public ::testing::Test {
   [[nodiscard]] bool is_unmixed(const Expected<Buffer>& bytes) const {
     return !bytes || is_prefix_of(*bytes, first_) || is_prefix_of(*bytes, second_);
   }
+  static bool is_fork_reported(const Expected<Buffer>& bytes) {
+    return has_error(bytes, ErrorCause::kDamaged) &&
+           bytes.error().message.find("has different bytes on two replicas") != std::string::npos;
+  }
   // Server 0 alone stores a prefix of the second content.
   void fork_server(TestCluster& cluster, std::uint64_t size) const {
     cluster.isolate_servers({0});
@@ -23,7 +27,9 @@ class ForkTest : public ::testing::Test {
   }
   void expect_committed_content_or_failure(TestCluster& cluster, std::size_t index) const {
     const Expected<Buffer> bytes = cluster.read_file(index, first_);
-    EXPECT_TRUE(!bytes || is_prefix(bytes, first_, 60'000)) << "server " << index;
+    EXPECT_TRUE(is_prefix(bytes, first_, 60'000) || is_fork_reported(bytes) ||
+                has_error(bytes, ErrorCause::kUnavailable))
+        << "server " << index;
   }
 
   const TestFile first_ = make_test_file("name", 100'000, 1);
@@ -72,7 +78,7 @@ TEST_F(ForkTest, QueryReturnsOnlyTheCommittedContent) {
       EXPECT_TRUE(is_prefix(cluster.read_file(index, first_), first_, 60'000)) << forked_size;
     }
     cluster.isolate_servers({2});
-    EXPECT_FALSE(cluster.read_file(0, first_)) << forked_size;
+    EXPECT_TRUE(has_error(cluster.read_file(0, first_), ErrorCause::kUnavailable)) << forked_size;
     cluster.isolate_servers({});
     cluster.export_prefix(first_, 60'000, /*should_evict=*/true, 0);
     EXPECT_TRUE(is_prefix(cluster.read_file(0, first_), first_, 60'000)) << forked_size;
@@ -99,6 +105,7 @@ TEST_F(ForkTest, QueryAfterAWipeNeverReturnsTheUncommittedContent) {
       for (std::size_t index = 0; index < 3; ++index)
         expect_committed_content_or_failure(cluster, index);
       EXPECT_TRUE(is_prefix(cluster.read_local_copy(2, first_), first_, 60'000));
+      EXPECT_TRUE(is_prefix(cluster.read_local_copy(0, second_), second_, forked_size));
 
       const ClusterMap map = add_server(cluster.get_map(), cluster.make_entry(3)).value();
       cluster.publish_map(drain_server(map, "server-2", false).value());
@@ -172,7 +179,8 @@ TEST_F(ForkTest, HandoffCopiesTheContentOnWhichTwoServersAgree) {
       EXPECT_TRUE(is_prefix(cluster.read_local_copy(3, first_), first_, 60'000));
       // The receiver must treat the longest size as committed, and cannot store it.
       const Expected<Buffer> bytes = cluster.read_file(3, first_);
-      EXPECT_TRUE(is_prefix(bytes, first_, 60'000) || (forked_size > 60'000 && !bytes));
+      EXPECT_TRUE(is_prefix(bytes, first_, 60'000) ||
+                  (forked_size > 60'000 && is_fork_reported(bytes)));
     }
   }
 }

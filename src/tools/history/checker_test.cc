@@ -120,6 +120,25 @@ TEST_F(CheckerTest, CopyLossPermitsALowerResumeOffsetButNoShorterAnswer) {
   EXPECT_THAT(find_violated_rules(), ElementsAre(Rule::kLostData));
 }
 
+TEST_F(CheckerTest, CommitsContinueFromAPermittedFallOfTheOffset) {
+  history_.copy_losses.push_back({{at(2), at(2)}, make_version("x")});
+  std::vector<OffsetReport>& reports = add_upload(0, 9, "x", Outcome::kUnknown).reports;
+  reports = {{at(1), 50}, {at(3), 10, true}, {at(4), 20}, {at(5), 30}};
+  EXPECT_THAT(find_violated_rules(), IsEmpty());
+  // Below the preceding commit.
+  reports = {{at(1), 50}, {at(3), 10, true}, {at(4), 20}, {at(5), 15}};
+  EXPECT_THAT(find_violated_rules(), ElementsAre(Rule::kLostData));
+  // Below the resume offset.
+  reports = {{at(1), 50}, {at(3), 10, true}, {at(4), 5}};
+  EXPECT_THAT(find_violated_rules(), ElementsAre(Rule::kLostData));
+  // Only a resume offset may fall.
+  reports = {{at(1), 50}, {at(4), 20}};
+  EXPECT_THAT(find_violated_rules(), ElementsAre(Rule::kLostData));
+  // The copy loss follows the fall.
+  reports = {{at(0), 50}, {at(1), 10, true}};
+  EXPECT_THAT(find_violated_rules(), ElementsAre(Rule::kLostData));
+}
+
 TEST_F(CheckerTest, RejectsDecreasingOffsetWithinOneUpload) {
   add_upload(0, 9, "x").reports = {{at(1), 50}, {at(2), 10}};
   EXPECT_THAT(find_violated_rules(), ElementsAre(Rule::kLostData));

@@ -181,8 +181,10 @@ void AgentChecker::check_deletion(const std::string& path, const SpoolInode& ino
     if (is_match && attempt.is_complete) saved_names.insert(key.second.name);
   }
   const bool is_saved = !saved_names.empty();
-  const bool is_latest = std::ranges::any_of(
-      saved_names, [&](const std::string& name) { return is_latest_by_name.at(name); });
+  const auto has_latest = [&](const std::string& name) { return is_latest_by_name.at(name); };
+  // An undone rewrite is newer than the file's content, so it may stay the latest of a former name.
+  const bool is_latest = inode.instance->is_reverted ? std::ranges::any_of(saved_names, has_latest)
+                                                     : std::ranges::all_of(saved_names, has_latest);
   if (is_saved && is_latest && inode.writer_count == 0) return;
   world_.report_violation(fmt::format(
       "P8: {} deleted {} with size={}, although is_saved={} is_latest={} writer_count={}", truck_,

@@ -76,7 +76,7 @@ void PolicyChecker::check_holds(const upload::VersionKey& key, const char* subje
   }
 }
 
-// A DELETE that a lock had outlasted cannot be recalled; see docs/guarantees.md.
+// An object with a pending DELETE is exempt; see journal/bugs/delayed_delete_outlasts_hold.md.
 void PolicyChecker::check_deleted_object(const std::string& object_key) {
   for (const auto& [key, version] : versions_) {
     const storage::UploadState& state = version.state;

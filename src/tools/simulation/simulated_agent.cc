@@ -1,5 +1,7 @@
 #include "tools/simulation/simulated_agent.h"
 
+#include <algorithm>
+
 #include "tools/simulation/random_draw.h"
 #include "tools/simulation/simulated_captures.h"
 #include "transport/tls/authority/authority.h"
@@ -8,14 +10,17 @@ namespace haul::simulation {
 namespace {
 
 constexpr tls::UnixTime kCertificateMarginSeconds = 86'400;
+constexpr Duration kMaxCaptureDelay = 1500ms;
+constexpr Duration kDurabilityDelay = 3s;
 
 // docs/guarantees.md assumes prompt jobs. A new log waits for a notification, and for the start and
 // the completion of this many jobs in a row.
 LogTiming make_log_timing(const AgentShape& shape) {
   constexpr int kJobCount = 5;
   const Duration job_time = (1 + 2 * kJobCount) * shape.max_job_delay;
-  return {.capture_delay = (shape.lost_notification_probability == 0 ? 250ms : 750ms) + job_time,
-          .durability_delay = 3s + job_time,
+  const Duration promised_delay = shape.lost_notification_probability == 0 ? 250ms : 750ms;
+  return {.capture_delay = std::min(promised_delay + job_time, kMaxCaptureDelay),
+          .durability_delay = kDurabilityDelay,
           .settle_time = shape.log_settle_time};
 }
 

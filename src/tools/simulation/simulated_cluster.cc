@@ -91,7 +91,8 @@ SimulatedServerConfig SimulatedCluster::make_server_config(std::size_t index) {
   };
   if (shape_.skips_time) config.store.max_uptime_advance = 100 * 24h;
   config.handle_commit = [this, index](const CommitReport& report) {
-    if (may_commit_early(index, report.key.truck))
+    if (early_commit_observer_.is_early_commit(index, may_commit_early(index, report.key.truck),
+                                               report))
       durability_checker_.record_early_commit(report.key);
     durability_checker_.check_commit(report);
     age_checker_.record_commit(report);
@@ -102,6 +103,7 @@ SimulatedServerConfig SimulatedCluster::make_server_config(std::size_t index) {
     config.peer_sink = [this, index](cluster::ServerId recipient, const cluster::PeerFrame& frame) {
       SharedBytes bytes = SharedBytes::take(cluster::encode_peer_frame(frame));
       get_server(index).charge_peer_frame(frame, bytes.size());
+      early_commit_observer_.handle_sent_frame(index, frame);
       peer_network_.send_message(index, server_indexes_.at(recipient), std::move(bytes));
     };
   }
@@ -118,16 +120,13 @@ SimulatedServerConfig SimulatedCluster::make_server_config(std::size_t index) {
   return config;
 }
 
-bool SimulatedCluster::may_commit_early(std::size_t entry_index, const std::string& truck) const {
-  const std::shared_ptr<const cluster::Placement> placement =
-      get_node(entry_index)->get_placement();
-  const cluster::ReplicaSet& replicas = placement->get_replicas(truck);
+bool SimulatedCluster::may_commit_early(std::size_t index, const std::string& truck) const {
+  const cluster::Node& node = *get_node(index);
+  const std::shared_ptr<const cluster::Placement> placement = node.get_placement();
   return placement->permits_early_commits() &&
-         std::ranges::any_of(replicas.servers, [&](cluster::ServerId server) {
-           if (!replicas.is_gaining(server)) return false;
-           const cluster::Node* node = get_node(server_indexes_.at(server));
-           return node != nullptr && !node->get_replica_rank(truck);
-         });
+         placement->get_replicas(truck).is_gaining(
+             cluster::compute_server_id(get_server_name(index))) &&
+         !node.get_replica_rank(truck);
 }
 
 TruckConfig SimulatedCluster::make_truck_config(std::string name, std::size_t path_index) const {
@@ -347,6 +346,7 @@ void SimulatedCluster::deliver_peer_message(std::size_t from, std::size_t to,
   get_server(to).post_action([=, this](cluster::Node& node) {
     cluster::PeerFrame frame = cluster::decode_peer_frame(bytes).value();
     get_server(to).charge_peer_frame(frame, bytes.size());
+    early_commit_observer_.handle_received_frame(from, to, frame);
     node.handle_peer_frame(cluster::compute_server_id(get_server_name(from)), std::move(frame));
   });
 }

@@ -8,6 +8,7 @@
 
 #include "tools/simulation/age_checker.h"
 #include "tools/simulation/durability_checker.h"
+#include "tools/simulation/early_commit_observer.h"
 #include "tools/simulation/map_service.h"
 #include "tools/simulation/peer_network.h"
 #include "tools/simulation/policy_checker.h"
@@ -139,8 +140,8 @@ class SimulatedCluster {
 
   SimulatedServerConfig make_server_config(std::size_t index);
   [[nodiscard]] TruckConfig make_truck_config(std::string name, std::size_t path_index) const;
-  // Under the map of that server, a gaining replica of `truck` runs and has not merged.
-  [[nodiscard]] bool may_commit_early(std::size_t entry_index, const std::string& truck) const;
+  // Under its own map, that server is a gaining replica of `truck` and has not merged.
+  [[nodiscard]] bool may_commit_early(std::size_t index, const std::string& truck) const;
   void add_truck();
   void add_agent(const AgentShape& shape);
   void deliver_peer_message(std::size_t from, std::size_t to, const SharedBytes& bytes);
@@ -151,6 +152,7 @@ class SimulatedCluster {
   World world_;
   SeededRandom random_;
   DurabilityChecker durability_checker_;
+  EarlyCommitObserver early_commit_observer_;
   AgeChecker age_checker_{world_};
   PolicyChecker policy_checker_{world_, age_checker_};
   SimulatedArchive archive_;

@@ -203,6 +203,8 @@ void SimulatedSpool::lose_power() {
       inode->instance->cut_sizes.insert(content.size());
       // The new size can reach the disk before the data does.
       if (random_.draw_bool(0.2)) content.resize(inode->content.size());
+    } else {
+      inode->instance->is_reverted = true;
     }
     write_file(*inode, std::move(content));
   }

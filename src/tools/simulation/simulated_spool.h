@@ -24,6 +24,7 @@ struct FileInstance {
   std::uint64_t change_count = 0;  // By programs other than the agent.
   // The sizes to which power losses have cut it; see CaptureHeader::start_offset.
   std::set<std::size_t> cut_sizes;
+  bool is_reverted = false;  // A power loss has undone a rewrite.
 };
 
 struct SpoolInode {

@@ -44,7 +44,7 @@ TEST_P(MiddleUpdateTest, UpdateAndReplacedBytesSurviveATruncation) {
   run_agent(250ms);
   resize_file(path_, 0);
   run_until_empty();
-  EXPECT_TRUE(list_complete_versions("engine.log").at(0) == content);
+  EXPECT_TRUE(list_complete_versions("engine.log") == (std::vector<std::string>{content, ""}));
   EXPECT_TRUE(list_complete_versions("engine.log.overwritten") ==
               std::vector{std::string(8'000'001, 'a')});
 }
@@ -60,7 +60,8 @@ TEST_F(LogUpdateTest, UpdateThatLeavesTheModificationTimeSurvivesATruncation) {
   run_agent(250ms);
   resize_file(path_, 0);
   run_until_empty();
-  EXPECT_EQ(list_complete_versions("engine.log").at(0).substr(50'000, 6), "update");
+  EXPECT_TRUE(list_complete_versions("engine.log") ==
+              (std::vector<std::string>{std::string(content_).replace(50'000, 6, "update"), ""}));
 }
 
 TEST_F(LogUpdateTest, ShreddingOfARotatedLogKeepsItsCapture) {
@@ -95,7 +96,8 @@ TEST_F(LogUpdateTest, ShreddingKeepsALogWhoseHeaderWasUpdated) {
   append_line("line");
   spool_.overwrite_start("engine.log", generate_content(102'400, 2));
   run_until_empty();
-  EXPECT_TRUE(list_complete_versions("engine.log").at(0) == "done " + content_ + "line");
+  EXPECT_TRUE(list_complete_versions("engine.log") ==
+              (std::vector{"done " + content_ + "line", generate_content(102'400, 2)}));
 }
 
 TEST_F(LogUpdateTest, GradualOverwriteKeepsTheFirstContentAcrossAReboot) {
