@@ -19,7 +19,7 @@ FIRST_SEED = int(os.environ.get("HAUL_FIRST_SEED", "1"))
 BATCH_COUNT = 4
 SEED_COUNTS = {"transport": 3000, "cluster": 60, "agent": 60, "retention": 20}
 # These pause for longer than P2 allows; see "Known issues" in README.md.
-KNOWN_P2_FAILURE_SEEDS = [835, 1783]
+KNOWN_P2_FAILURE_SEEDS = [835]
 WORKLOAD_DIRECTORY = Path(os.environ.get("HAUL_WORKLOAD_DIR", REPOSITORY_ROOT / "workloads"))
 MAX_DELIVERY_GAP_S = 2
 UNDERPASS = REPOSITORY_ROOT / "workloads/underpass.json"
@@ -46,8 +46,8 @@ def check_seed_with_known_pause(testbed, *arguments):
     assert result.returncode == 0, result.stdout
 
 
-# One seed per remaining cause; journal/bugs/pause_after_rate_collapse.md describes them.
-@pytest.mark.parametrize("seed", [41002347, 41003304, 41003916, 41008563, 41010343])
+# One seed per open cause; see journal/bugs/pause_{after_rate_collapse,attempts_without_gain}.md
+@pytest.mark.parametrize("seed", [4265, 41002347, 41003304, 41003916, 41008563, 41010343])
 def test_rare_transport_seed_does_not_pause(testbed, seed):
     check_seed_with_known_pause(testbed, "transport", "--seed", seed)
 
