@@ -56,6 +56,7 @@ One file per design decision or [bug](#bugs), with its options, measurements and
 
 ## Versions and replication
 
+- [Host names in the map, containers and NAT](containers-and-nat.md)
 - [Nine voters](voters.md)
 - [Restarts that resume](restarts.md)
 - [Early commits](early-commits.md)
@@ -130,6 +131,7 @@ One file per design decision or [bug](#bugs), with its options, measurements and
 
 ## Testing
 
+- [Pinned seeds are no regression tests](simulation-seeds.md)
 - [Why the simulation was 2.4 times too optimistic](simulated-hosts.md)
 - [Check simulated logs against the exact guarantee](log-checker.md)
 - [Replicated blocks and archive commits: the models](blocks-and-chunks.md)
@@ -174,6 +176,7 @@ those written during the work on 0.2.1 are in `tests/reproductions` of commits 9
 - [A brief read error lowered the resume offset](bugs/brief_read_error_ends_stream_upload.md)
 - [A burst of trucks preempts an upload without an overload](bugs/burst_preempts_upload_without_overload.md)
 - [A change of reset_day reset a quota](bugs/quota_resets_when_reset_day_changes.md)
+- [A change of the voters and one lost disk can forget an epoch (open)](bugs/voter_change_forgets_epoch.md)
 - [A clean stop loses a deleted log that is larger than the free space](bugs/clean_stop_loses_log_without_space.md)
 - [A clean stop truncated a deleted log that had a backup](bugs/clean_stop_truncates_backed_up_log.md)
 - [A clock step between two runs aged a temporary file](bugs/clock_step_between_runs_uploads_temporary_file.md)
@@ -195,6 +198,7 @@ those written during the work on 0.2.1 are in `tests/reproductions` of commits 9
 - [A corrected server clock admits a delayed report](bugs/corrected_server_clock_admits_delayed_report.md)
 - [A corrected server clock hides the listings after a truck's snapshot](bugs/corrected_server_clock_hides_snapshot.md)
 - [A damaged uncommitted tail makes the committed prefix unreadable (open)](bugs/damaged_uncommitted_tail_blocks_partial_get.md)
+- [A delayed DELETE can destroy a version under a later hold (open)](bugs/delayed_delete_outlasts_hold.md)
 - [A delayed listing replaced a later one](bugs/delayed_listing_replaces_later_one.md)
 - [A deleted log without unsent bytes never completed after a kill](bugs/committed_deleted_log_never_completes.md)
 - [A drain filled its receiver and then waited](bugs/drain_fills_receiver_and_hangs.md)
@@ -212,6 +216,7 @@ those written during the work on 0.2.1 are in `tests/reproductions` of commits 9
 - [A fast server denies a request during an upgrade](bugs/fast_server_denies_request_during_upgrade.md)
 - [A fenced stream can bring removed bytes back](bugs/fence_lets_removed_stream_return.md)
 - [A file behind a higher priority timed out if its client had a backup connection](bugs/file_behind_priority_times_out_with_backup_connection.md)
+- [A file can have two events after two replicas were down (open)](bugs/early_commit_repeats_event.md)
 - [A file in a directory named `.haul-removing` is saved under its parent](bugs/quarantine_directory_changes_path.md)
 - [A file named `.haul-removing-NAME` was saved as `NAME`](bugs/reserved_prefix_changes_name.md)
 - [A file named `.haul-removing` was not uploaded, and stopped deletions](bugs/file_with_quarantine_name_blocks_removals.md)
@@ -247,7 +252,7 @@ those written during the work on 0.2.1 are in `tests/reproductions` of commits 9
 - [A link whose subflow could not rejoin was unused for 4 s](bugs/silent_subflow_that_cannot_rejoin.md)
 - [A local renewal left an applied certificate order rejected](bugs/local_renewal_leaves_rejected_certificate.md)
 - [A locked object that 0.2.1 removed fails the verification](bugs/locked_removal_fails_verification.md)
-- [A log that a power loss returns to its earlier generation ranks below the lost generation (open)](bugs/rotated_log_is_not_its_latest_version.md)
+- [A log that a power loss returns to its earlier generation ranks below the lost generation](bugs/rotated_log_is_not_its_latest_version.md)
 - [A log that lost its name lost its rule](bugs/overtaken_log_becomes_expendable.md)
 - [A log that regained its size within one poll was not uploaded](bugs/regrown_log_is_not_uploaded.md)
 - [A log that regrows at once and is then idle loses a generation](bugs/idle_regrown_log_is_lost.md)
@@ -283,6 +288,7 @@ those written during the work on 0.2.1 are in `tests/reproductions` of commits 9
 - [A new single server adopted a cluster's archive](bugs/single_server_takes_cluster_id.md)
 - [A new state uploaded files before its configuration had arrived](bugs/new_state_uploads_before_configuration.md)
 - [A newer backup passed for a restart after an older one had been restored](bugs/second_restore_denies_saved_files.md)
+- [A partial ACK in two parts stalled the recovery without SACK](bugs/split_partial_ack_stalls_recovery.md)
 - [A partition during a migration ended the handoff before its files were copied](bugs/partition_ends_handoff_without_copies.md)
 - [A paused server's old listing hides those after a truck's snapshot](bugs/paused_server_hides_snapshot.md)
 - [A peer's export records exhausted the reserve before the first eviction](bugs/export_backlog_exhausts_reserve.md)
@@ -397,6 +403,7 @@ those written during the work on 0.2.1 are in `tests/reproductions` of commits 9
 - [A scrub that was disabled during a read stayed off](bugs/reload_stops_scrub.md)
 - [A second agent hid the first one's later files](bugs/second_agent_hides_later_files.md)
 - [A second upgrade applied the records of a trial that was rolled back](bugs/second_upgrade_revives_rolled_back_records.md)
+- [A server aborts when it drops a copy that an empty Seal contradicts](bugs/empty_seal_aborts_server.md)
 - [A server can be declared lost wrongly (open)](bugs/lost_declaration_can_be_wrong.md)
 - [A server counted one lost object several times](bugs/lost_object_is_counted_twice.md)
 - [A server kept the wall clock of its start](bugs/corrected_clock_erases_new_files.md)
@@ -513,6 +520,7 @@ those written during the work on 0.2.1 are in `tests/reproductions` of commits 9
 - [Backups of truncated logs fill the spool](bugs/truncated_backups_fill_spool.md)
 - [Blocked disk reads prevented a server's exit](bugs/blocked_reads_prevent_stop.md)
 - [Blocked reads of stored data stopped all uploads](bugs/blocked_reads_stop_all_uploads.md)
+- [Bytes appended to a saved log that could not be deleted are lost](bugs/retained_log_is_not_watched.md)
 - [CI failed on a new machine](bugs/ci_fails_on_a_new_machine.md)
 - [Commands of release 0.1 reported saved files as absent](bugs/old_client_gets_not_found.md)
 - [Commands succeeded without their output](bugs/closed_output_reports_success.md)
@@ -522,7 +530,7 @@ those written during the work on 0.2.1 are in `tests/reproductions` of commits 9
 - [Deleted logs filled the disk despite min_free_space](bugs/deleted_logs_defeat_min_free_space.md)
 - [Enrolment certified a revoked key](bugs/enrolment_certifies_revoked_key.md)
 - [Entries were lost after access.log was replaced](bugs/replaced_access_log_loses_entries.md)
-- [Erasure keeps names, sizes and hashes](bugs/erasure_keeps_names.md)
+- [Erasure keeps names, sizes and hashes (open without eviction)](bugs/erasure_keeps_names.md)
 - [Erasure left the batches of release 0.1's crashes](bugs/erasure_leaves_crashed_batches.md)
 - [Every long connection attempt went to the same server](bugs/long_rtt_with_dead_server_blocks_orders.md)
 - [Failing listings stopped exports after a restart](bugs/failing_listing_stops_exports.md)
@@ -575,7 +583,7 @@ those written during the work on 0.2.1 are in `tests/reproductions` of commits 9
 - [Servers that were appended to a static map formed a second cluster](bugs/enlarged_map_splits_cluster.md)
 - [Six failed erasures ended a stream](bugs/repeated_fences_end_stream_upload.md)
 - [Slow trucks collapse the throughput of saturated servers (open)](bugs/slow_trucks_collapse_throughput.md)
-- [Some depots are slower than with `bbr`, and transport seed 1783 pauses (open)](bugs/congestion_targets_are_missed.md)
+- [Some depots are slower than with `bbr` (open)](bugs/congestion_targets_are_missed.md)
 - [Stalled replicas made a saved file reopen at offset 0](bugs/stalled_replicas_reopen_saved_file_at_start.md)
 - [System tests read the log before it was written](bugs/tests_race_with_asynchronous_log.md)
 - [Temporary refusals of membership changes exited with 2](bugs/temporary_membership_refusal_exits_usage.md)

@@ -333,7 +333,10 @@ def test_unsent_lines_survive_shred(testbed, options):
     run_checked(["shred", *options, agent.spool / "engine.log"])
     agent.run_control("resume")
     wait_for_hashes(agent, [content])
-    assert agent.list_gap_records("engine.log")[0]["size"] == len(content)
+    # The record of the emptied file is an upload of its own, and may complete first.
+    sizes = wait_until(lambda: [record["size"] for record in agent.list_gap_records("engine.log")
+                                if record["size"] > 0], "the gap record")
+    assert sizes[0] == len(content)
 
 
 @pytest.mark.parametrize("rotation", ["copytruncate", "renamecopy"])
