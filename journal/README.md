@@ -247,6 +247,7 @@ those written during the work on 0.2.1 are in `tests/reproductions` of commits 9
 - [A kill just after a truncation discarded the backup](bugs/kill_after_truncation_discards_backup.md)
 - [A kill left a growing deleted log partial, and sent its backup again](bugs/lagging_backup_is_sent_again.md)
 - [A killed agent loses the unsent bytes of a deleted log](bugs/killed_agent_loses_deleted_log.md)
+- [A late removal intent blocks the events of an evicted file's later saves (open)](bugs/late_intent_blocks_events.md)
 - [A leaving server kept erased bytes until its handoff ended](bugs/erase_leaves_bytes_on_leaving_server.md)
 - [A link sent more than its `rate_limit` (open)](bugs/rate_limit_ignores_acks.md)
 - [A link whose subflow could not rejoin was unused for 4 s](bugs/silent_subflow_that_cannot_rejoin.md)
