@@ -22,7 +22,8 @@ void check_requests(Decoder input) {
         requests.emplace_back(request, std::move(callback));
       },
       [] { return 0; });
-  second.set_peers({"first"});
+  second.set_roles(
+      {.peers = {"first"}, .voters = {"first", "second"}, .members = {"first", "second"}});
   for (; !requests.empty(); requests.pop_front()) {
     first.handle_request(requests.front().first, requests.front().second);
   }
