@@ -35,6 +35,7 @@ class Simulator:
     program: Path
     algorithm: str
     job_count: int
+    has_busy_server: bool = False
 
     def run_workload(self, workload: Fields) -> Fields:
         with tempfile.NamedTemporaryFile("w", suffix=".json") as file:
@@ -42,7 +43,8 @@ class Simulator:
             file.flush()
             process = subprocess.run(
                 [self.program, "simulate", file.name, "--json", "--congestion-control",
-                 self.algorithm], capture_output=True, text=True)
+                 self.algorithm, *["--busy-server"] * self.has_busy_server],
+                capture_output=True, text=True)
         if not process.stdout:
             raise RuntimeError(f"{workload['name']}: no result, "
                                f"returncode={process.returncode}: {process.stderr}")
@@ -183,9 +185,11 @@ def main() -> None:
     parser.add_argument("--haul", type=Path,
                         default=Path(__file__).resolve().parents[1] / "build/release/haul")
     parser.add_argument("--congestion-control", default="adaptive")
+    parser.add_argument("--busy-server", action="store_true", help="see `haul simulate`")
     parser.add_argument("--jobs", type=int, default=len(os.sched_getaffinity(0)))
     arguments = parser.parse_args()
-    simulator = Simulator(arguments.haul.resolve(), arguments.congestion_control, arguments.jobs)
+    simulator = Simulator(arguments.haul.resolve(), arguments.congestion_control, arguments.jobs,
+                          arguments.busy_server)
     seeds = range(arguments.first_seed, arguments.first_seed + arguments.count)
     if arguments.study == "fairness":
         run_fairness_study(simulator, seeds)

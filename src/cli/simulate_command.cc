@@ -20,6 +20,7 @@ struct SimulateOptions {
   std::optional<ByteCount> upload_bytes;
   ByteCount receive_buffer{simulation::Scenario().receive_buffer_size};
   std::string congestion_control{congestion::kDefaultAlgorithm};
+  bool has_busy_server = false;
   bool prints_json = false;
   simulation::OutputPaths output_paths;
 };
@@ -40,7 +41,8 @@ Expected<std::vector<simulation::Scenario>> load_scenarios(const SimulateOptions
                          .file_count = options.file_count,
                          .congestion_control = options.congestion_control,
                          .receive_buffer_size = options.receive_buffer.value,
-                         .models_host_timing = true});
+                         .models_host_timing = true,
+                         .has_busy_server = options.has_busy_server});
   }
   return scenarios;
 }
@@ -86,6 +88,8 @@ const CommandRegistration kRegistration([](Command& root) {
       .set_choices(congestion::get_algorithm_names());
   command.add_option("--receive-buffer", &options->receive_buffer, "The server's, per connection")
       .set_range(32 * kKibibyte, kGibibyte);
+  command.add_option("--busy-server", &options->has_busy_server,
+                     "The server sends as few ACKs and receipts as under load");
   command.add_option("--json", &options->prints_json, "Print one JSON object per run");
   command.add_option("--report", &options->output_paths.report, "Write an HTML page with plots")
       .set_value_name("FILE.html");

@@ -20,6 +20,7 @@ struct StressOptions {
   simulation::SeedRange range;
   simulation::OutputPaths output_paths;
   bool is_literal = false;
+  bool has_busy_server = false;
   bool uses_tls = false;
 };
 
@@ -44,6 +45,7 @@ Expected<> stress_transport(const StressOptions& options) {
   const auto draw_scenario = [&](std::uint64_t seed) {
     simulation::Scenario scenario = simulation::draw_scenario(seed);
     scenario.checks_literal_promise = options.is_literal;
+    scenario.has_busy_server = options.has_busy_server;
     return scenario;
   };
   if (options.range.seed_count > 1) {
@@ -52,7 +54,8 @@ Expected<> stress_transport(const StressOptions& options) {
     }
     return check_seed_range(
         options.range,
-        options.is_literal ? "haul stress transport --literal" : "haul stress transport",
+        fmt::format("haul stress transport{}{}", options.is_literal ? " --literal" : "",
+                    options.has_busy_server ? " --busy-server" : ""),
         [&](std::uint64_t seed) {
           return simulation::UploadSimulation(draw_scenario(seed)).run().violations;
         });
@@ -115,6 +118,8 @@ const CommandRegistration kRegistration([](Command& root) {
       .set_value_name("FILE");
   transport.add_option("--literal", &options->is_literal,
                        "Also report pauses over 2 s that no client could avoid");
+  transport.add_option("--busy-server", &options->has_busy_server,
+                       "The server sends as few ACKs and receipts as under load");
   transport.set_action([options] { return stress_transport(*options); });
 
   Command stream = stress.add_subcommand(

@@ -48,6 +48,8 @@ struct Scenario {
   // The hosts have the timers, receive ring and turn interval of the real programs, and the
   // workload's pauses. Otherwise they react to each packet at once, which needs fewer events.
   bool models_host_timing = false;
+  // The server sends ACKs and receipts as it does for thousands of trucks.
+  bool has_busy_server = false;
   // Checks each commit against the synced state of the disk (P4), which is slow for large files.
   bool checks_every_commit = false;
   // P2 then grants no handshakes to a path whose connections the network has ended.

@@ -25,7 +25,7 @@ std::string get_server_name(std::size_t server_index) {
 }
 
 struct SimulatedServer::Process {
-  explicit Process(RandomSource& random) : endpoint({}, random) {}
+  Process(const mptcp::EndpointConfig& config, RandomSource& random) : endpoint(config, random) {}
 
   std::unique_ptr<storage::Store> store;
   std::unique_ptr<cluster::Node> node;
@@ -85,7 +85,7 @@ Expected<> SimulatedServer::start_process() {
   auto node = cluster::Node::create(config_.node, **store, random_, now, config_.peer_sink);
   HAUL_TRY(node);
   process_id_ = random_.draw_u64();
-  process_ = std::make_unique<Process>(random_);
+  process_ = std::make_unique<Process>(config_.endpoint, random_);
   process_->store = std::move(*store);
   process_->node = std::move(*node);
   process_->node->set_reply_sink([this](ingest::IngestReply reply) {

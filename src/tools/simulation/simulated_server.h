@@ -56,6 +56,7 @@ struct ServerCosts {
 struct SimulatedServerConfig {
   std::size_t index = 0;  // Selects the name and the addresses.
   bool has_ipv6_address = false;
+  mptcp::EndpointConfig endpoint;
   mptcp::ListenOptions listen;  // Without its addresses.
   ServerCosts costs;
   upload::ServerConfig upload;  // Without its TLS context.

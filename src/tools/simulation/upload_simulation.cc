@@ -78,6 +78,8 @@ SimulatedServerConfig UploadSimulation::make_server_config() {
   SimulatedServerConfig config{.has_ipv6_address = !scenario_.ipv6_path_indexes.empty()};
   config.listen.stream.receive_buffer_size = scenario_.receive_buffer_size;
   config.listen.join_policy = scenario_.join_policy;
+  config.endpoint.is_always_busy = scenario_.has_busy_server;
+  if (scenario_.has_busy_server) config.upload.busy_session_count = 0;
   config.handle_delivery = std::bind_front(&ProgressMonitor::handle_delivery, &monitor_);
   if (scenario_.checks_every_commit) {
     config.handle_commit = [this](const CommitReport& report) {

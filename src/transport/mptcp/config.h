@@ -87,6 +87,8 @@ struct EndpointConfig {
   // Positive. Timers fire at its multiples, and the bursts of a paced sender are proportional to
   // it.
   Duration timer_resolution = tcp::kDefaultTimerResolution;
+  // For simulations: the endpoint acknowledges as it does at a high packet rate.
+  bool is_always_busy = false;
 };
 
 }  // namespace haul::mptcp

@@ -110,7 +110,7 @@ struct Context {
   RandomSource& random;
   Counters counters;
   MemoryBudget memory;
-  LoadController load;
+  LoadController load{config.is_always_busy};
   std::vector<NetworkInterface> interfaces;
   absl::flat_hash_map<InterfaceId, std::size_t> interface_indexes;
   absl::flat_hash_map<InterfaceId, std::vector<IpPrefix>> nat64_prefixes;

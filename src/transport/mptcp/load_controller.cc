@@ -41,7 +41,7 @@ void LoadController::record_input_delay(Duration delay, std::size_t sending_coun
 void LoadController::finish_interval(std::uint64_t packet_count, std::size_t connection_count) {
   const std::uint64_t count = packet_count - std::exchange(packet_count_, packet_count);
   const bool is_crowded = connection_count >= kCrowdedConnectionCount;
-  is_busy_ = count >= (is_crowded ? kCrowdedBusyPacketCount : kBusyPacketCount);
+  is_busy_ = is_always_busy_ || count >= (is_crowded ? kCrowdedBusyPacketCount : kBusyPacketCount);
   ack_policy_ = is_busy_ ? kBusyAckPolicy : tcp::AckPolicy{};
 
   const Duration delay = std::exchange(min_delay_, std::nullopt).value_or(0s);

@@ -12,6 +12,8 @@ class LoadController {
  public:
   static constexpr Duration kInterval = 100ms;
 
+  explicit LoadController(bool is_always_busy = false) : is_always_busy_(is_always_busy) {}
+
   // `sending_count` is the number of connections that are sending data.
   void record_input_delay(Duration delay, std::size_t sending_count);
   // `packet_count` is the endpoint's total of received packets.
@@ -26,6 +28,7 @@ class LoadController {
  private:
   static constexpr std::size_t kUnlimited = UINT32_MAX;
 
+  bool is_always_busy_;
   bool is_busy_ = false;
   tcp::AckPolicy ack_policy_;
   std::size_t max_window_size_ = kUnlimited;
