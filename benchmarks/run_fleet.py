@@ -7,13 +7,13 @@ It starts nothing on other hosts. Hosts may be 127.0.0.N, to run every role on o
 import argparse
 import math
 import os
-import socket
 import sys
 from pathlib import Path
 from typing import NoReturn
 
-from fleet import monitor, report
-from fleet.plan import METRICS_PORT, SINK_PORT, Plan, resolve_address
+from fleet import host_usage, monitor, phases, report
+from fleet.bucket import Bucket
+from fleet.plan import BUCKET_PORT, METRICS_PORT, SINK_PORT, Plan
 from fleet.real_agent import RealAgent
 from fleet.sink import Sink
 
@@ -38,12 +38,14 @@ def build_parser() -> argparse.ArgumentParser:
     roles = parser.add_subparsers(dest="role", required=True)
 
     prepare = roles.add_parser("prepare", help="write the plan directory, for every host")
-    for option in ("--servers", "--etcd", "--sinks"):
+    for option in ("--servers", "--etcd"):
         prepare.add_argument(option, nargs="+", default=[], metavar="HOST")
+    prepare.add_argument("--bucket", default="", metavar="HOST", help="for runs with export")
     roles.add_parser("init", help="store the map in etcd, and wait for the servers")
     etcd = roles.add_parser("etcd", help="run one etcd member")
     serve = roles.add_parser("serve", help="run one server")
-    sink = roles.add_parser("sink", help="run one export target; prints JSON lines")
+    roles.add_parser("bucket", help="run the sinks' shared state")
+    sink = roles.add_parser("sink", help="run a server's export target; prints JSON lines")
     load = roles.add_parser("load", help="run one generator; prints JSON lines")
     agent = roles.add_parser("agent", help="run one real agent; prints JSON lines")
     for option, default_s in (("--duration", 60), ("--rotation-interval", 15), ("--drain", 120)):
@@ -54,11 +56,17 @@ def build_parser() -> argparse.ArgumentParser:
         role.add_argument("--data-dir", type=Path, required=True)
     serve.add_argument("--export", action="store_true", help="export to the sinks, and evict")
     serve.add_argument("--set", action="append", default=[], metavar="KEY=VALUE", help="TOML")
-    sink.add_argument("--keep", default="/recorded-", help="keep objects with this in their key")
+    sink.add_argument("--keep", default="/recorded-",
+                      help="objects with this in their key outlive their sink")
     load.add_argument("options", nargs=argparse.REMAINDER, help="for haul load")
     sampler = roles.add_parser("monitor", help="sample every server; prints JSON lines")
-    sampler.add_argument("--interval", type=float, default=2, metavar="SECONDS")
-    sampler.add_argument("--duration", type=float, required=True, metavar="SECONDS")
+    usage = roles.add_parser("usage", help="sample this host's resources; prints JSON lines")
+    usage.add_argument("host_role", help="`server` with the server's index, or any other name")
+    usage.add_argument("index", type=int)
+    for role in (sampler, usage):
+        role.add_argument("--interval", type=float, default=2, metavar="SECONDS")
+        role.add_argument("--duration", type=float, required=True, metavar="SECONDS")
+    roles.add_parser("phases", help="show where the time went, from the same files as `report`")
     merger = roles.add_parser("report", help="merge every *.jsonl below --output-dir")
     merger.add_argument("--fault", action="append", default=[], type=parse_fault,
                         metavar="START,END,IP...", help="report the commit gaps in these seconds")
@@ -86,10 +94,11 @@ def run_planned_role(plan: Plan, arguments: argparse.Namespace) -> None:
     elif arguments.role == "agent":
         RealAgent(plan, arguments.index, server_count, arguments.data_dir).run_workload(
             arguments.duration, arguments.rotation_interval, arguments.drain)
+    elif arguments.role == "bucket":
+        execute_command(plan.build_bucket_command())
     elif arguments.role == "sink":
-        address = socket.gethostbyname(plan.sinks[arguments.index]), SINK_PORT
-        peers = [resolve_address(host, SINK_PORT) for host in plan.sinks]
-        Sink(address, arguments.keep, peers).serve_forever()
+        Sink(plan.servers[arguments.index], SINK_PORT, arguments.keep,
+             Bucket(plan.bucket, BUCKET_PORT)).serve_forever()
     else:
         monitor.print_samples(plan.list_addresses(METRICS_PORT, server_count), arguments.interval,
                               arguments.duration)
@@ -102,9 +111,14 @@ def main() -> int:
                                         arguments.sample_step) else 1
     if arguments.role == "compare":
         report.print_comparison(arguments.output_dir, arguments.faults)
+    elif arguments.role == "phases":
+        phases.print_phases(arguments.output_dir)
+    elif arguments.role == "usage":
+        host_usage.print_usage(arguments.host_role, arguments.index, arguments.interval,
+                               arguments.duration)
     elif arguments.role == "prepare":
         Plan(arguments.plan_dir, arguments.binary, arguments.servers, arguments.etcd,
-             arguments.sinks).write_directory()
+             arguments.bucket).write_directory()
     else:
         run_planned_role(Plan.load(arguments.plan_dir, arguments.binary), arguments)
     return 0

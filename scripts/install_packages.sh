@@ -17,7 +17,7 @@ test_packages=(
   "${demo_packages[@]}" curl etcd-client etcd-server ethtool iproute2 libfaketime nftables openssl
   procps prometheus python3-boto3 python3-jsonschema python3-pytest python3-pytest-xdist
   python3-yaml e2fsprogs logrotate strace tayga tcpdump time tshark chromium chromium-driver
-  python3-selenium exfatprogs exfat-fuse xz-utils zstd
+  python3-selenium python3-redis redis-server exfatprogs exfat-fuse xz-utils zstd
 )
 develop_packages=(
   "${test_packages[@]}" clang-16 clang-format-16 clang-tidy-16 flake8 git libclang-rt-16-dev mypy

@@ -1,5 +1,6 @@
 """The fleet benchmark's report and comparison, on synthetic records, and its sink."""
 
+import hashlib
 import json
 import re
 import subprocess
@@ -88,17 +89,20 @@ def test_report_fails_on_each_planted_fault(tmp_path, changes, expected_failure)
     assert (expected_failure or "1 objects") in result.stdout
 
 
-def fetch_status(url):
+def fetch_sha256(url):
     with urllib.request.build_opener(urllib.request.ProxyHandler({})).open(url) as response:
-        return response.status
+        return hashlib.sha256(response.read()).hexdigest()
 
 
 def test_sinks_confirm_only_objects_that_one_of_them_received(testbed):
-    ports = [reserve_port(), reserve_port()]
+    bucket_port, *ports = (reserve_port() for _ in range(3))
     addresses = [f"127.0.0.1:{port}" for port in ports]
+    bucket = testbed.start_process("bucket", ["redis-server", "--bind", "127.0.0.1", "--port",
+                                              str(bucket_port), "--save", ""])
+    bucket.wait_while_running(lambda: bucket.is_listening(bucket_port), "the bucket's listener")
     sinks = [testbed.start_process("sink", [
-        sys.executable, "-c", "from fleet.sink import Sink\n"
-        f"Sink(('127.0.0.1', {port}), 'kept', {addresses}).serve_forever()"],
+        sys.executable, "-c", "from fleet.sink import Bucket, Sink\n"
+        f"Sink('127.0.0.1', {port}, 'kept', Bucket('127.0.0.1', {bucket_port})).serve_forever()"],
         cwd=REPOSITORY_ROOT / "benchmarks") for port in ports]
     for sink, port in zip(sinks, ports):
         sink.wait_while_running(lambda: sink.is_listening(port), "the sink's listener")
@@ -106,8 +110,31 @@ def test_sinks_confirm_only_objects_that_one_of_them_received(testbed):
         testbed, f'export.s3 = {{endpoint = "http://{addresses[0]}", bucket = "fleet", '
                  'access_key_id = "unchecked", secret_access_key = "unchecked"}')
     sha256 = server.save_file("kept")
-    server.save_file("multipart", 40_000_000)
+    large_sha256 = server.save_file("multipart", 40_000_000)
     assert sinks[0].wait_for_event("object", lambda event: event["size"] > 1000)["is_intact"]
     sinks[0].wait_for_event("object", lambda event: event["size"] == 1000)
-    assert fetch_status(f"http://{addresses[1]}/fleet/truck-1/kept@{sha256}") == 200
+    for name, expected in (("kept", sha256), ("multipart", large_sha256)):
+        assert fetch_sha256(f"http://{addresses[1]}/fleet/truck-1/{name}@{expected}") == expected
     assert fetch_url(f"http://{addresses[1]}/fleet/truck-1/other@{sha256}")[0] == 404
+
+
+def test_phases_show_the_tail_and_the_busy_threads(tmp_path):
+    def make_usage(unix_s):
+        return {"event": "usage", "role": "server", "index": 1, "unix_s": unix_s, "core_count": 2,
+                "cpu_s": {"idle": unix_s / 2}, "running_s": {"haul-shard": unix_s * 1.5},
+                "queued_s": {}, "sent_bytes": 0, "disk_written_bytes": 0, "disk_busy_s": 0}
+
+    def make_sample(unix_s):
+        return {"event": "sample", "unix_s": unix_s, "servers": [
+            {"committed_bytes_total": min(unix_s, end_unix_s)} for end_unix_s in (102, 106)]}
+
+    events = [{"event": "connected", "start_unix_s": 100, "connect_s": 1},
+              *({"event": "file", "truck": str(index), "size": 1, "arrival_s": 0, "ideal_s": 1,
+                 "saved_s": index} for index in range(1, 11)),
+              *(make(unix_s) for make in (make_usage, make_sample) for unix_s in range(100, 111))]
+    (tmp_path / "run.jsonl").write_text("".join(json.dumps(event) + "\n" for event in events))
+    output = subprocess.check_output([sys.executable, REPOSITORY_ROOT / "benchmarks/run_fleet.py",
+                                      "--output-dir", tmp_path, "phases"], text=True)
+    assert "truck saves (10): half, 90%, last at 5.0, 9.0, 10.0 s" in output
+    assert "2.0, 6.0, 6.0 s\n  server 1: 1.50 of the mean work, 0.50 idle" in output
+    assert "cores by thread: haul-shard 1.50" in output

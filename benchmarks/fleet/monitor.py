@@ -2,6 +2,7 @@
 
 import collections
 import concurrent.futures
+import http.client
 import json
 import re
 import time
@@ -19,7 +20,7 @@ def scrape_metrics(address: str) -> dict[str, float]:
     try:
         with opener.open(f"http://{address}/metrics", timeout=SCRAPE_TIMEOUT_S) as response:
             text = response.read().decode()
-    except OSError:
+    except (OSError, http.client.IncompleteRead):
         return {}
     for name, value in SAMPLE_PATTERN.findall(text):
         metrics[name] += float(value)

@@ -11,9 +11,10 @@ LISTEN_PORT = 4450
 ADMIN_PORT = 4451
 PEER_PORT = 4452
 METRICS_PORT = 4453
-SINK_PORT = 4454
+BUCKET_PORT = 4454
 ETCD_CLIENT_PORT = 4455
 ETCD_PEER_PORT = 4456
+SINK_PORT = 4457
 ZONE_COUNT = 3
 
 
@@ -33,7 +34,7 @@ class Plan:
     binary: Path
     servers: list[str]
     etcd: list[str]
-    sinks: list[str]
+    bucket: str
 
     @classmethod
     def load(cls, directory: Path, binary: Path) -> "Plan":
@@ -42,7 +43,7 @@ class Plan:
     def write_directory(self) -> None:
         """Stores the hosts, and issues the credentials."""
         self.directory.mkdir(parents=True)
-        hosts = {"servers": self.servers, "etcd": self.etcd, "sinks": self.sinks}
+        hosts = {"servers": self.servers, "etcd": self.etcd, "bucket": self.bucket}
         (self.directory / "plan.json").write_text(json.dumps(hosts))
         self._run_haul("credentials", "init", "--dir", self.directory / "ca")
         identities = [("server", get_server_name(index)) for index in range(len(self.servers))]
@@ -55,6 +56,10 @@ class Plan:
 
     def list_addresses(self, port: int, server_count: int) -> list[str]:
         return [resolve_address(host, port) for host in self.servers[:server_count]]
+
+    def build_bucket_command(self) -> list[object]:
+        return ["redis-server", "--bind", socket.gethostbyname(self.bucket), "--port", BUCKET_PORT,
+                "--protected-mode", "no", "--save", ""]
 
     def list_etcd_urls(self, port: int = ETCD_CLIENT_PORT) -> list[str]:
         return [f"http://{resolve_address(host, port)}" for host in self.etcd]
@@ -83,7 +88,8 @@ class Plan:
         """`settings` are lines of TOML with dotted keys."""
         lines = list(settings)
         if has_export:
-            endpoint = resolve_address(self.sinks[index % len(self.sinks)], SINK_PORT)
+            # All servers must name one endpoint, so each of their hosts runs a sink.
+            endpoint = f"127.0.0.1:{SINK_PORT}"
             lines.append(f'export.s3 = {{endpoint = "http://{endpoint}", bucket = "fleet", '
                          'access_key_id = "unchecked", secret_access_key = "unchecked"}')
         data_directory.mkdir(parents=True, exist_ok=True)
