@@ -5,6 +5,9 @@ import time
 
 import pytest
 
+from harness.etcd import Etcd
+from harness.local_cluster import LocalCluster
+
 
 def write_cluster_file(testbed, server):
     path = testbed.make_path("cluster.json")
@@ -101,6 +104,20 @@ def test_server_that_dies_before_the_interval_fails_the_run(testbed):
     assert load.wait() == 1
     assert f"server {server.address} never answered" in load.read_stderr()
     assert load.wait_for_event("summary")["live_connection_count"] == 0
+
+
+@pytest.mark.threaded
+def test_trucks_take_new_epochs_while_two_replicas_are_down(testbed):
+    cluster = LocalCluster(testbed, 6, "--zones", 3, "--etcd", Etcd(testbed).url)
+    load = testbed.start_haul(
+        "load", "--json", "--threads", 1, "--cluster", cluster.directory / "cluster.json",
+        "--ca-dir", cluster.directory / "ca", "--trucks", 30, "--connections", 30, "--verify", 0,
+        "--file-rate", 30, "--file-size", 2000, "--duration", 8, "--drain", 45)
+    load.wait_for_event("progress", lambda event: event["saved_file_count"] >= 60)
+    for server in cluster.servers[:2]:
+        cluster.kill_server(server)
+    summary = load.wait_for_event("summary")
+    assert summary["failed_file_count"] > 0 and summary["small_saved_max_s"] is not None
 
 
 def test_each_truck_gets_the_links_of_a_workload(testbed):

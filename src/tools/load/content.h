@@ -15,7 +15,7 @@ namespace haul::load {
 std::uint64_t draw_file_size(RandomSource& random);
 inline constexpr std::uint64_t kMaxDrawnFileSize = 80'000'000;
 
-// A truck reserves one epoch, as an agent does. No name repeats, so all its files share an ordinal.
+// A truck reserves an epoch, as an agent does. No name repeats, so all its files share an ordinal.
 struct SharedOrdinal {
   upload::Ordinal value;
   // The ready handlers of the sources that were queued before `value` was assigned.

@@ -24,6 +24,23 @@ Truck::Truck(TruckContext& context, TruckHost& host, const upload::ClientConfig&
       client_(host.get_driver(), config, std::bind_front(&Truck::handle_event, this)),
       subscriber_(context.options.subscribes ? &host.add_subscriber(config) : nullptr) {}
 
+void Truck::reserve_epoch() {
+  ordinal_.value = {};
+  client_.reserve_ordinal("", epoch_, [this](TimePoint, const Expected<upload::Ordinal>& ordinal) {
+    if (!ordinal) return;
+    epoch_ = ordinal->get_epoch();
+    ordinal_.value = upload::Ordinal::create(epoch_, 1).value_or(upload::Ordinal{});
+    for (const auto& entry : std::exchange(ordinal_.ready_handlers, {})) entry.second();
+  });
+}
+
+// With two of its replicas down, a truck's files commit only under a new epoch.
+void Truck::restart_files() {
+  for (const File& file : files_) client_.cancel_upload(file.id);
+  reserve_epoch();
+  for (File& file : files_) file.id = client_.enqueue_upload(file.source);
+}
+
 Truck::File& Truck::enqueue_file(TimePoint arrival_time) {
   const Options& options = context_.options;
   const std::uint64_t size = options.file_size.value_or(
@@ -31,13 +48,7 @@ Truck::File& Truck::enqueue_file(TimePoint arrival_time) {
   auto source = context_.content.create_source(
       random_, fmt::format("{}{}", context_.file_name_prefix, context_.file_count++), size,
       ordinal_);
-  if (!std::exchange(has_requested_epoch_, true)) {
-    client_.reserve_ordinal("", 0, [this](TimePoint, const Expected<upload::Ordinal>& epoch) {
-      ordinal_.value =
-          upload::Ordinal::create(epoch ? epoch->get_epoch() : 0, 1).value_or(upload::Ordinal{});
-      for (const auto& entry : std::exchange(ordinal_.ready_handlers, {})) entry.second();
-    });
-  }
+  if (!std::exchange(has_requested_epoch_, true)) reserve_epoch();
   if (files_.empty() && !is_busy_)
     last_progress_server_ = get_status().server.value_or(SocketAddress{});
   if (files_.empty()) last_progress_time_ = arrival_time;
@@ -100,10 +111,7 @@ void Truck::handle_event(TimePoint now, const upload::UploadEvent& event) {
     // As on a real truck, a temporary failure leads to another attempt.
     ++statistics.counts.failed_file_count;
     if (statistics.first_error.empty()) statistics.first_error = event.error.message;
-    if (event.error.is_temporary()) {
-      file->id = client_.enqueue_upload(file->source);
-      return;
-    }
+    if (event.error.is_temporary()) return restart_files();
     record_time_to_saved(*file, kInfinity);
     files_.erase(file);
   } else if (event.kind == upload::EventKind::kCompleted) {

@@ -55,6 +55,8 @@ class Truck {
     std::uint64_t committed_offset = 0;
   };
 
+  void reserve_epoch();
+  void restart_files();
   File& enqueue_file(TimePoint arrival_time);
   void refill_busy_files(TimePoint now);
   void handle_event(TimePoint now, const upload::UploadEvent& event);
@@ -72,6 +74,7 @@ class Truck {
   std::optional<Duration> longest_commit_gap_;
   std::optional<TimePoint> reset_time_;
   SharedOrdinal ordinal_;
+  std::uint64_t epoch_ = 1;  // The latest; above 0, as for an agent that has its state.
   bool has_requested_epoch_ = false;
   upload::Client client_;
   const Subscriber* subscriber_;  // May be null.

@@ -1,0 +1,80 @@
+# Where the time goes at full size
+
+**Question for separate machines.** With 120,000 trucks on 40 servers, which resource ends a shift change's backlog, and who finishes last?
+One machine cannot hold 40 servers and generators for that many trucks.
+
+## Set-up
+
+The trucks, servers and file rate are the target's. **The cores and bytes are not:** a virtual machine had at most 8 vCPUs, half of a target server,
+and its network is a tunnel that carries 2.1 Gbit/s into a server, where the target's peak needs 21. File sizes are therefore scaled, to 5% and 3%.
+
+40 servers in three zones export to sinks on their own hosts. 40 generators run 3,000 trucks each on the `udp` network: three links, 50 Mbit/s, 55 ms, a control
+connection, and a third of the links strip options. One more host has etcd, the sinks' shared state and the monitor. Processors differ between hosts. Each column is one run.
+
+    run_fleet.py prepare --servers HOST... --etcd HOST --bucket HOST
+    run_fleet.py etcd 0 --data-dir DIR;  run_fleet.py bucket;  run_fleet.py monitor --duration 150 > monitor.jsonl
+    run_fleet.py sink N > sink.jsonl;    run_fleet.py serve N --data-dir DIR --export;  run_fleet.py init
+    run_fleet.py usage ROLE N --duration 150 > usage.jsonl
+    run_fleet.py load N --start-at UNIX_TIME --verify 0 --threads 6 --trucks 3000 --connections 3000 --subscribe \
+        --rtt-ms 55 --truck-mbit 50 --stripped-fraction 0.33 OPTIONS > load.jsonl
+    run_fleet.py report;  run_fleet.py phases
+
+| Run | `OPTIONS` |
+|---|---|
+| Backlog: 240,000 files of 107 GB arrive at 93,500 trucks within 2 s | `--duration 2 --file-rate 3000 --size-scale 0.05 --drain 90` |
+| Peak: 3,480 files a second, three times the target's mean, at 7.5 Gbit/s | `--duration 110 --file-rate 87 --size-scale 0.03 --drain 25` |
+
+## The backlog
+
+**The limit is 31 s.** Each byte enters three servers, and `iperf3` from a generator and three servers at once carried 2.08 Gbit/s into the mean server. The other
+bounds are lower: the busiest truck's links 7.1 s, the disks at 1.2 GB/s 6.7 s, and the processors 1.9 s at the 5.7 CPU-seconds per GB that their primitives cost.
+
+| | dcaba311 |
+|---|---|
+| **All files saved, and over the limit** | **89 s, 2.9 times** |
+| Seconds until half, 90% and the last have finished: | |
+| Generators connect 249,000 connections, before the files | 11.4, 12.5, 13.1 |
+| Trucks save their files | 11.5, 49, 89 |
+| Servers store their third copies | 82, 87, over 115 |
+| Servers export | 74, 109, over 117 (a fault of the sinks) |
+| A file under 200 kB: median, p99 | 5.1 s, 59 s |
+| A larger file | 37 s, 66 s |
+| A server's 8 cores until 90% of the trucks had finished: | |
+| Computing in haul: packets, disk, ingest, peers, handshakes, HTTP | 1.01, 0.75, 0.49, 0.27, 0.18, 0.18 |
+| Sending: the tunnel and kernel threads; the sink | 2.20; 0.45 |
+| Idle with disk requests pending; idle otherwise; taken by the hypervisor | 0.48; 1.67; 0.15 |
+| Its disk is busy; it sends | 61%; 1.54 Gbit/s, 4.4 bytes per committed byte |
+| A generator's 8 cores: trucks, tunnel, idle | 4.07, 1.60, 2.40 |
+
+**What they waited for** was the network. The tunnel's threads waited 2.2 s a second for a core, and the servers sent slightly more than `iperf3` had (1.45 Gbit/s).
+Half of that was avoidable:
+
+- A replica that evicts more than 5 s after the export [reads the object first](bugs/early_eviction_trusts_etag.md). Under a backlog all are late, and their downloads take
+  the network from the trucks, which makes them later. Three servers showed this at once, when the first sink refused those reads.
+- Nothing limits how many trucks send at once. They opened 153,000 further connections, 600 handshakes timed out, and 7,000 copies needed repair.
+
+**The last ones** had no more work: the last three servers stored 0.98 to 1.08 of the mean, and had the mean's idle time. The rate fell below a tenth at 68 s, with 99% of the
+files saved. I did not trace the 20 s that the rest took; the timeout of their handshakes is 30 s.
+
+## The peak
+
+| Before the fault | dcaba311 |
+|---|---|
+| A file under 200 kB beyond its links' time: median, p99 | 86 ms, 349 ms |
+| A larger file | 307 ms, 862 ms |
+| haul's cores per server; per GB | 2.25; 96 CPU-seconds |
+| Of those, over the whole run: packets, disk, ingest, peers | 0.68, 0.62, 0.45, 0.29 |
+| Per file: frames between servers; commit batches | 38; 4.5 |
+
+Scaled files make the cost per file visible, and it is 26 ms. More than half of each thread's samples are in the kernel, in wake-ups, task switches and notifications
+of the virtual disk. With 39 peers and 8 threads, almost nothing is batched. A scrape of one server's metrics is 4.5 MB.
+
+**A zone and one more server** were killed at 45 s, and started at 90 s. The drain began 9 s after the fault. But 8% of the trucks saved nothing until the
+servers returned, because the generator, unlike an agent, never took a new epoch. It now does. The others' p90 rose from 0.24 to 1.2 s. Every file was saved.
+
+## Mistakes in the method
+
+- The sinks had a port each, which 0.3 takes for different archives. Each server now has a sink on its loopback address, so an export crosses no network, while a read usually does.
+- In the backlog run, the sinks exceeded their database's 10,000 connections, so 7,620 files were not yet exported when sampling ended.
+- The monitor ended at the peak run's fault, on a truncated reply. 178 files that completed during the later handoff were not exported within 30 s; `export_delay` is 2 minutes.
+- The generator's trucks do not check the order of names, so their files take one round trip less than an agent's.
