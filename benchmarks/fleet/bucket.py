@@ -2,7 +2,7 @@
 
 from typing import NamedTuple, cast
 
-import redis
+import redis  # type: ignore[import]
 
 CONNECTION_COUNT = 16
 PAGE_SIZE = 1000
