@@ -46,15 +46,16 @@ bounds are lower: the busiest truck's links 7.1 s, the disks at 1.2 GB/s 6.7 s, 
 | Its disk is busy; it sends | 61%; 1.54 Gbit/s, 4.4 bytes per committed byte |
 | A generator's 8 cores: trucks, tunnel, idle | 4.07, 1.60, 2.40 |
 
-**What they waited for** was the network. The tunnel's threads waited 2.2 s a second for a core, and the servers sent slightly more than `iperf3` had (1.45 Gbit/s).
+**What they waited for** was the network. The tunnel's main thread ran for 0.98 s a second on every server, and the servers sent slightly more than `iperf3` had (1.45 Gbit/s).
 Half of that was avoidable:
 
 - A replica that evicts more than 5 s after the export [reads the object first](bugs/early_eviction_trusts_etag.md). Under a backlog all are late, and their downloads take
   the network from the trucks, which makes them later. Three servers showed this at once, when the first sink refused those reads.
 - Nothing limits how many trucks send at once. They opened 153,000 further connections, 600 handshakes timed out, and 7,000 copies needed repair.
 
-**The last ones** had no more work: the last three servers stored 0.98 to 1.08 of the mean, and had the mean's idle time. The rate fell below a tenth at 68 s, with 99% of the
-files saved. I did not trace the 20 s that the rest took; the timeout of their handshakes is 30 s.
+**The last ones** were starved, and had no more work. The rate fell below a tenth at 68 s, with 99% of the files saved. Of the 151 trucks that needed over 72 s, 147 used three
+entry servers. Two of those took 1 MB/s from their trucks, where two others took 43 and 73, while they received the usual 100 MB/s as replicas. So the peers' kernel TCP
+seems to displace the trucks on a full link. The delay by which trucks choose a server was normal there, and they stayed through commit gaps of up to 27 s.
 
 ## The peak
 
