@@ -261,6 +261,7 @@ print(service.accept()[0].recv(6).decode())""") == "intact\n"
 @pytest.mark.parametrize("host", [SERVER_V4, SERVER_V6])
 def test_one_icmp_message_ends_the_search_for_the_path_mtu(testbed, host):
     topology = Topology(testbed, link_count=1, has_ipv6=True)
+    topology.segment_client_frames()
     topology.router.run_ip(f"route add {host} dev server mtu lock 1400")
     length = "ip6 length 1360" if ":" in host else "ip length 1400"
     add_chain(topology.router, "forward", f"{length} counter;")

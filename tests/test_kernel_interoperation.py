@@ -123,6 +123,7 @@ def test_tshark_decodes_every_packet(testbed, haul_role):
     topology = Topology(testbed)
     kernel = topology.server if haul_role == "client" else topology.client
     configure_kernel(kernel)
+    topology.segment_client_frames()
     capture_path = testbed.make_path("capture.pcapng")
     with capture_path.open("wb") as capture_file:
         capture = testbed.start_process("dumpcap", ["dumpcap", "-i", "server", "-f", "tcp", "-B",

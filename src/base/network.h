@@ -19,6 +19,8 @@ struct NetworkInterface {
   std::string name;
   IpAddress address;
   std::uint16_t mtu = 1500;  // The largest IP packet that PacketSink accepts.
+  // Consecutive segments cost far less if their TCP options are equal.
+  bool has_segmentation_offload = false;
 
   bool operator==(const NetworkInterface&) const = default;
 };

@@ -20,6 +20,7 @@ class Topology:
 
     def __init__(self, testbed: Testbed, link_count: int = 3, has_ipv6: bool = False) -> None:
         self.testbed = testbed
+        self.link_count = link_count
         self.has_ipv6 = has_ipv6
         self.client = testbed.create_namespace("client")
         self.router = testbed.create_namespace("router")
@@ -45,6 +46,11 @@ class Topology:
             self.router.run_ip(f"address add {v6_subnet}::1/64 dev {router_name}")
             host.run_ip(f"address add {v6_subnet}::2/64 dev {name}")
             host.run_ip(f"route add default via {v6_subnet}::1 metric {metric}")
+
+    def segment_client_frames(self) -> None:
+        """As a physical device does; veth passes offloaded frames on whole, without checksums."""
+        for index in range(self.link_count):
+            self.client.run_command("ethtool", "--offload", f"eth{index}", "tx", "off")
 
     def get_sent_bytes(self, index: int) -> int:
         return int(self.client.run_command("cat", f"/sys/class/net/eth{index}/statistics/tx_bytes"))
@@ -89,13 +95,16 @@ class Transfer:
         self._content = bytearray()
         self._generator = random.Random(1)
 
-    def send_bytes(self, size: int) -> None:
-        """Returns when they have arrived."""
+    def write_bytes(self, size: int) -> None:
         assert self.client.popen.stdin is not None
         block = self._generator.randbytes(size)
         self._content += block
         self.client.popen.stdin.write(block)
         self.client.popen.stdin.flush()
+
+    def send_bytes(self, size: int) -> None:
+        """Returns when they have arrived."""
+        self.write_bytes(size)
         self.client.wait_while_running(
             lambda: self.output.stdout_path.stat().st_size >= len(self._content), "the delivery")
 

@@ -16,6 +16,21 @@ constexpr std::size_t kMaxAggregateSize = 65'000;
 
 }  // namespace
 
+void SendErrors::take_counts(std::map<int, std::uint64_t>& new_counts, std::string_view link_name) {
+  for (const auto& [number, count] : new_counts) {
+    // A full queue is ordinary congestion.
+    if (!counts.contains(number) && number != EAGAIN && number != ENOBUFS) {
+      get_logger()->warn(
+          "cannot send on {}: {}{}", link_name, std::system_category().message(number),
+          number == EPERM ? "; a rule of this host's firewall drops the packets" : "");
+    }
+    counts[number] += count;
+    last_number = number;
+    last_time = read_clock();
+  }
+  new_counts.clear();
+}
+
 SendBatch::SendBatch(const FileDescriptor& socket, bool uses_segmentation)
     : socket_(socket.get()),
       uses_segmentation_(uses_segmentation),
@@ -69,21 +84,6 @@ msghdr SendBatch::build_header(Message& message) {
     std::memcpy(CMSG_DATA(control), &segment_size, sizeof(segment_size));
   }
   return header;
-}
-
-void SendBatch::report_errors(SendErrors& errors, std::string_view link_name) {
-  for (const auto& [number, count] : error_counts_) {
-    // A full queue is ordinary congestion.
-    if (!errors.counts.contains(number) && number != EAGAIN && number != ENOBUFS) {
-      get_logger()->warn(
-          "cannot send on {}: {}{}", link_name, std::system_category().message(number),
-          number == EPERM ? "; a rule of this host's firewall drops the packets" : "");
-    }
-    errors.counts[number] += count;
-    errors.last_number = number;
-    errors.last_time = read_clock();
-  }
-  error_counts_.clear();
 }
 
 void SendBatch::flush() {

@@ -6,6 +6,7 @@
 #include <array>
 #include <map>
 #include <memory>
+#include <string_view>
 
 #include "base/bytes.h"
 #include "base/file_descriptor.h"
@@ -18,6 +19,9 @@ struct SendErrors {
   std::map<int, std::uint64_t> counts;  // By errno.
   int last_number = 0;
   TimePoint last_time;
+
+  // Adds and clears `new_counts`, and logs the first failure with each errno.
+  void take_counts(std::map<int, std::uint64_t>& new_counts, std::string_view link_name);
 };
 
 class SendBatch {
@@ -32,8 +36,10 @@ class SendBatch {
   // `destination` is a sockaddr of at most kMaxAddressSize bytes.
   void commit_packet(const void* destination, socklen_t destination_size);
   void flush();
-  // Adds the failures since the last call to `errors`, and logs the first with each errno.
-  void report_errors(SendErrors& errors, std::string_view link_name);
+  // Adds the failures since the last call to `errors`.
+  void report_errors(SendErrors& errors, std::string_view link_name) {
+    errors.take_counts(error_counts_, link_name);
+  }
 
  private:
   static constexpr std::size_t kMaxAddressSize = 28;

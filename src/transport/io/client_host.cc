@@ -182,8 +182,10 @@ void ClientHost::set_servers(std::vector<SocketAddress> servers) {
 
 std::map<std::string, WireByteCounts> ClientHost::get_wire_byte_counts() const {
   auto counts = implementation_->wire_byte_counts_;
-  for (auto& [name, link] : counts)
+  for (auto& [name, link] : counts) {
+    link.sent_bytes += implementation_->network_->get_added_byte_count(name);
     link.send_errors = implementation_->network_->get_send_errors(name);
+  }
   return counts;
 }
 

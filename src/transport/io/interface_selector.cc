@@ -147,7 +147,7 @@ void InterfaceSelector::add_link(const Link& link, const std::vector<SocketAddre
       // link.
       const bool has_route = is_v4 || find_route(link, destination) != nullptr;
       output.push_back({make_interface(link.name, address->prefix.ip, link.mtu), link.index,
-                        link.type, has_route});
+                        link.type, has_route, link.allows_segmentation});
     }
   }
 }

@@ -48,6 +48,8 @@ void add_link(const nlmsghdr* message, LinkMap& links) {
   link.index = header.ifi_index;
   link.name = mnl_attr_get_str(attributes.at(IFLA_IFNAME));
   link.mtu = mnl_attr_get_u32(attributes.at(IFLA_MTU));
+  link.allows_segmentation = attributes.contains(IFLA_GSO_MAX_SEGS) &&
+                             mnl_attr_get_u32(attributes.at(IFLA_GSO_MAX_SEGS)) > 1;
   link.is_up = (header.ifi_flags & IFF_UP) != 0 && (header.ifi_flags & IFF_LOWER_UP) != 0;
   link.type = get_link_type(header.ifi_type);
 }

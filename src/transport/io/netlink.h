@@ -36,6 +36,7 @@ struct Link {
   LinkType type = LinkType::kEthernet;
   bool is_up = false;  // Administratively up, with a carrier.
   std::uint32_t mtu = 0;
+  bool allows_segmentation = false;  // Its gso_max_segs exceeds 1.
   // Without link-local IPv6 addresses and those whose duplicate detection has not succeeded.
   std::vector<LinkAddress> addresses;
   std::vector<LinkRoute> routes;            // Unicast, from every routing table.

@@ -42,6 +42,7 @@ struct LocalInterface {
   int link_index = 0;  // The kernel's index; 0 if only the address selects the path.
   LinkType link_type = LinkType::kLoopback;
   bool has_route = true;  // The kernel can route the packets through this link.
+  bool allows_segmentation = false;
 
   bool operator==(const LocalInterface&) const = default;
 };
@@ -60,9 +61,12 @@ class ClientNetwork : public Network {
   [[nodiscard]] virtual std::size_t get_encapsulation_size(bool is_v4) const = 0;
   // By interface name, vanished interfaces included.
   SendErrors& get_send_errors(const std::string& name) { return send_errors_[name]; }
+  // Of the packets that the network has sent on its own, likewise.
+  std::uint64_t& get_added_byte_count(const std::string& name) { return added_byte_counts_[name]; }
 
  private:
   std::map<std::string, SendErrors> send_errors_;
+  std::map<std::string, std::uint64_t> added_byte_counts_;
 };
 
 // Where one shard of a server receives its packets.

@@ -1,9 +1,11 @@
+#include "os/runtime/link_device.h"
 #include "os/runtime/log.h"
 #include "os/runtime/receive_batch.h"
 #include "os/runtime/socket.h"
 #include "transport/io/packet_network.h"
 #include "transport/io/packet_socket.h"
 #include "transport/io/path_table.h"
+#include "transport/io/segmenting_sender.h"
 
 namespace haul::runtime {
 namespace {
@@ -43,7 +45,8 @@ class PacketClientNetwork final : public ClientNetwork {
         paths_.update_paths(interfaces, [this](const auto& local) { return open_path(local); });
     std::vector<IpPrefix> addresses;
     addresses.reserve(usable_interfaces.size());
-    for (const auto& interface : usable_interfaces) {
+    for (auto& interface : usable_interfaces) {
+      interface.has_segmentation_offload = paths_.find_path(interface.id)->offload != nullptr;
       addresses.push_back(make_host_prefix(interface.address));
     }
     for (const bool is_v4 : {true, false}) {
@@ -58,14 +61,16 @@ class PacketClientNetwork final : public ClientNetwork {
 
   MutableBytes reserve_packet(const Route& route, std::size_t size) override {
     reserved_path_ = paths_.find_path(route.interface_id);
-    return reserved_path_->sender->reserve_packet(
+    return reserved_path_->get_output().reserve_packet(
         {.interface_id = static_cast<InterfaceId>(reserved_path_->local.link_index)}, size);
   }
-  void commit_packet() override { reserved_path_->sender->commit_packet(); }
+  void commit_packet() override { reserved_path_->get_output().commit_packet(); }
   void flush() override {
     for (const auto& path : paths_.get_paths()) {
-      path->sender->flush();
-      path->sender->report_errors(path->send_errors, path->local.interface.name);
+      path->get_output().flush();
+      const std::string& name = path->local.interface.name;
+      path->sender->report_errors(path->send_errors, name);
+      if (path->offload) path->offload->report_errors(path->send_errors, name);
     }
   }
 
@@ -74,6 +79,11 @@ class PacketClientNetwork final : public ClientNetwork {
     LocalInterface local;
     std::unique_ptr<PacketSender> sender;
     SendErrors& send_errors;
+    std::unique_ptr<SegmentingSender> offload;  // In front of `sender`; may be null.
+
+    [[nodiscard]] Network& get_output() const {
+      return offload ? static_cast<Network&>(*offload) : *sender;
+    }
   };
   struct Receiver {
     FileDescriptor socket;
@@ -90,7 +100,21 @@ class PacketClientNetwork final : public ClientNetwork {
       return LinkSender::open().map(make_path);
     }
     const int link_index = local.link_type == LinkType::kLoopback ? 0 : local.link_index;
-    return RoutedSender::open(local.interface.address, link_index).map(make_path);
+    auto path = RoutedSender::open(local.interface.address, link_index).map(make_path);
+    if (path) start_offload(**path);
+    return path;
+  }
+
+  // A firewall may count a modem's bytes for a quota, so it must see each packet.
+  void start_offload(Path& path) {
+    const std::string& name = path.local.interface.name;
+    if (path.local.link_type != LinkType::kEthernet || !path.local.allows_segmentation ||
+        read_link_device(name).is_modem_or_tunnel) {
+      return;
+    }
+    auto offload = SegmentingSender::open(path.local, *path.sender, get_added_byte_count(name));
+    if (!offload) return get_logger()->warn("{}", offload.error().message);
+    path.offload = std::move(*offload);
   }
 
   Expected<> open_receiver(bool is_v4) {

@@ -56,7 +56,18 @@ Expected<FileDescriptor> reserve_port(SocketAddress& address) {
   return socket;
 }
 
-Expected<FileDescriptor> open_packet_socket() { return open_raw_socket(AF_PACKET, SOCK_DGRAM, 0); }
+Expected<FileDescriptor> open_routed_socket(const IpAddress& source, int link_index) {
+  // IPPROTO_RAW only sends, and takes the IP header from the caller.
+  auto socket = open_raw_socket(get_address_family(source), SOCK_RAW, IPPROTO_RAW);
+  HAUL_TRY(socket);
+  HAUL_TRY(bind_to_link(*socket, link_index));
+  HAUL_TRY(bind_socket(*socket, {source, 0}));
+  return socket;
+}
+
+Expected<FileDescriptor> open_packet_socket(int type) {
+  return open_raw_socket(AF_PACKET, type, 0);
+}
 
 Expected<> start_receiving(const FileDescriptor& socket, bool is_v4) {
   const sockaddr_ll address{.sll_family = AF_PACKET, .sll_protocol = get_ethernet_protocol(is_v4)};
@@ -126,11 +137,8 @@ void LinkSender::commit_packet() {
 
 Expected<std::unique_ptr<RoutedSender>> RoutedSender::open(const IpAddress& source,
                                                            int link_index) {
-  // IPPROTO_RAW only sends, and takes the IP header from the caller.
-  auto socket = open_raw_socket(get_address_family(source), SOCK_RAW, IPPROTO_RAW);
+  auto socket = open_routed_socket(source, link_index);
   HAUL_TRY(socket);
-  HAUL_TRY(bind_to_link(*socket, link_index));
-  HAUL_TRY(bind_socket(*socket, {source, 0}));
   return std::make_unique<RoutedSender>(std::move(*socket));
 }
 

@@ -13,8 +13,13 @@ namespace haul::runtime {
 // kernel from answering the port's segments with a RST. Replaces a port 0 in `address`.
 Expected<FileDescriptor> reserve_port(SocketAddress& address);
 
-// An AF_PACKET socket without link headers. It receives nothing until start_receiving().
-Expected<FileDescriptor> open_packet_socket();
+// A raw IP socket that only sends. `source` selects the family and, unless it is unspecified, the
+// source for policy routing. A `link_index` other than 0 restricts the routes to that link.
+Expected<FileDescriptor> open_routed_socket(const IpAddress& source, int link_index);
+
+// An AF_PACKET socket, with link headers if `type` is SOCK_RAW. It receives nothing until
+// start_receiving().
+Expected<FileDescriptor> open_packet_socket(int type = SOCK_DGRAM);
 // Receives one IP family from all interfaces, after bridges, bonds and VLANs have been resolved.
 Expected<> start_receiving(const FileDescriptor& socket, bool is_v4);
 
@@ -69,8 +74,7 @@ class LinkSender final : public PacketSender {
 class RoutedSender final : public PacketSender {
  public:
   using PacketSender::PacketSender;
-  // `source` selects the family and, unless it is unspecified, the source for policy routing. A
-  // `link_index` other than 0 restricts the routes to that link.
+  // The arguments are those of open_routed_socket().
   static Expected<std::unique_ptr<RoutedSender>> open(const IpAddress& source, int link_index);
 
   MutableBytes reserve_packet(const Route& route, std::size_t size) override;

@@ -75,6 +75,8 @@ Subflow& Connection::add_subflow(TimePoint now, tcp::Parameters parameters,
       now, parameters, identity, !protocol_.fallback.has_fallen_back(), *congestion_group_));
   context_.flows[get_flow_key(subflow)] = {this, &subflow};
   ++context_.subflow_count;
+  const NetworkInterface* interface = context_.find_interface(identity.route.interface_id);
+  subflow.has_segmentation_offload = interface != nullptr && interface->has_segmentation_offload;
   if (is_join) {
     protocol_.fallback.confirm();
     // The listener can still fall back until it has the third ACK.

@@ -2,6 +2,8 @@
 
 #include <absl/container/inlined_vector.h>
 
+#include <bit>
+
 #include "transport/wire/checksum.h"
 
 namespace haul::mptcp {
@@ -10,6 +12,24 @@ namespace {
 // MP_CAPABLE with data is this much longer than the usual DSS option.
 constexpr std::size_t kFirstMappingExtraSize = 4;
 constexpr std::size_t kWritableThreshold = 32 * kKibibyte;
+// Segmentation offload repeats the TCP options, so the segments of a burst share a mapping. The
+// receiver cannot use an incomplete one, which is therefore short compared to the subflow's rate.
+constexpr double kMinBurstRate = 8'000'000;  // Bytes per second.
+constexpr Duration kMaxBurstTime = 2ms;
+constexpr double kMaxBurstSize = 60 * kKibibyte;
+
+// Only segments that leave at once, so their timing is that of single mappings.
+std::size_t count_burst_segments(TimePoint now, const Subflow& subflow, std::uint64_t data_size) {
+  if (!subflow.has_segmentation_offload) return 1;
+  const tcp::Sender& sender = subflow.get_sender();
+  const double rate = sender.get_controller().get_bandwidth_estimate();
+  if (rate < kMinBurstRate) return 1;
+  const auto max_size =
+      static_cast<std::uint64_t>(std::min(rate * to_seconds(kMaxBurstTime), kMaxBurstSize));
+  const std::uint64_t size =
+      std::min({data_size, max_size, sender.compute_burst_size(now) + sender.get_mss() - 1});
+  return std::max<std::size_t>(size / sender.get_mss(), 1);
+}
 
 // Silly window avoidance (RFC 9293 section 3.8.6.2.1).
 tl::expected<DataRange, FillResult> fit_window(const tcp::Sender& sender, DataRange range,
@@ -165,35 +185,41 @@ FillResult DataSender::enqueue_copy(TimePoint now, Subflow& subflow, DataRange r
 
 DataRange DataSender::enqueue_mapping(TimePoint now, Subflow& subflow, DataRange range) {
   tcp::Sender& sender = subflow.get_sender();
-  const std::size_t segment_count = subflow.segments_per_mapping;
+  const bool is_copy = range.begin < sent_offset_;  // It must be usable at once.
+  const std::size_t segment_count = std::max<std::size_t>(
+      subflow.segments_per_mapping, is_copy ? 1 : count_burst_segments(now, subflow, range.size()));
   // Only later segments reveal the loss of an MTU probe without a timeout (RFC 4821 section 7.4).
-  const std::size_t first_size = sender.get_next_segment_size(now);
-  const std::size_t max_size = std::min<std::size_t>(
-      UINT16_MAX - 1, (range.size() > first_size ? first_size : sender.get_mss()) +
-                          (segment_count - 1) * sender.get_mss());
-  SharedBytes data = buffer_.get_slice(range.begin.value, std::min(range.size(), max_size));
+  const std::size_t probe_size = sender.get_next_segment_size(now);
+  const std::size_t first_size = range.size() > probe_size ? probe_size : sender.get_mss();
+  const std::size_t max_size =
+      std::min<std::size_t>(UINT16_MAX - 1, first_size + (segment_count - 1) * sender.get_mss());
+  const SharedBytes data = buffer_.get_slice(range.begin.value, std::min(range.size(), max_size));
   HAUL_CHECK(data.size() > 0);
   range.end = range.begin + data.size();
   subflow.carried.add(range);
 
-  const std::uint16_t sum = wire::compute_sum(data.view);
+  // At least two segments, or a merge could remove the mapping's only copy.
+  const std::size_t max_part_size =
+      subflow.segments_per_mapping > 1 ? (data.size() + 1) / 2 : data.size();
+  absl::InlinedVector<std::pair<std::uint16_t, std::uint16_t>, 64> sizes_and_sums;
+  std::uint16_t mapping_sum = 0;
+  for (std::size_t offset = 0; offset < data.size();) {
+    const std::size_t size = std::min<std::size_t>(
+        {offset == 0 ? first_size : sender.get_mss(), max_part_size, data.size() - offset});
+    const std::uint16_t sum = wire::compute_sum(data.view.subspan(offset, size));
+    sizes_and_sums.emplace_back(size, sum);
+    // At an odd offset, the bytes of each word change places (RFC 1071 section 2(B)).
+    mapping_sum = wire::add_sums(mapping_sum, offset % 2 == 0 ? sum : std::rotl(sum, 8));
+    offset += size;
+  }
   tcp::MappingLabel label{.data_offset = range.begin,
                           .size = static_cast<std::uint16_t>(data.size()),
-                          .is_copy = range.begin < sent_offset_};
+                          .is_copy = is_copy};
   label.checksum = wire::compute_dss_checksum(
       local_key_.get_data_sequence(range.begin),
-      static_cast<std::uint32_t>(sender.get_enqueued_offset()), label.size, sum);
-  if (segment_count == 1) {
-    sender.enqueue_segment(std::move(data), sum, label);
-    return range;
-  }
-  // At least two segments, or a merge could remove the mapping's only copy.
-  while (label.offset_in_mapping < label.size) {
-    const std::size_t size =
-        std::min<std::size_t>({sender.get_next_segment_size(now), (data.size() + 1) / 2,
-                               data.size() - label.offset_in_mapping});
-    const SharedBytes part = data.slice(label.offset_in_mapping, size);
-    sender.enqueue_segment(part, wire::compute_sum(part.view), label);
+      static_cast<std::uint32_t>(sender.get_enqueued_offset()), label.size, mapping_sum);
+  for (const auto& [size, sum] : sizes_and_sums) {
+    sender.enqueue_segment(data.slice(label.offset_in_mapping, size), sum, label);
     label.offset_in_mapping += size;
   }
   return range;

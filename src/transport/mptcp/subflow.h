@@ -113,6 +113,7 @@ struct Subflow {
   std::uint8_t pending_priority_count = 0;  // Further transmissions of MP_PRIO.
   // More than 1 after a middlebox has lost a mapping by merging segments.
   std::uint8_t segments_per_mapping = 1;
+  bool has_segmentation_offload = false;  // Of its interface.
   // An ACK without a DATA_ACK arrived, so acknowledged data may not have reached the peer.
   bool has_plain_acks = false;
   bool is_yielded = false;            // See Stream::set_interface_yielded().

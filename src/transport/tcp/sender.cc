@@ -72,19 +72,32 @@ const SentSegment* Sender::poll_segment(TimePoint now) {
   outage_allowance_ -= std::min<std::uint64_t>(outage_allowance_, segment.get_size());
   sent_offset_ = std::max(sent_offset_, segment.get_range().end);
   if (!is_probe && !mtu_prober_.needs_successor(segment.get_size())) {
-    const double rate = has_outage_allowance() ? controller_->get_bandwidth_estimate()
-                                               : controller_->get_pacing_rate();
-    const Duration late_turn_credit = from_seconds(
-        std::min(controller_->get_max_burst_size() / rate, to_seconds(kLateTurnCredit)));
-    const Duration credit = std::exchange(is_pacing_limited_, true)
-                                ? std::max(late_turn_credit, pacing_credit_)
-                                : pacing_credit_;
-    next_send_time_ = std::max(next_send_time_, now - credit) +
+    const double rate = get_pacing_rate();
+    next_send_time_ = std::max(next_send_time_, now - compute_pacing_credit(rate)) +
                       std::min<Duration>(from_seconds(segment.get_size() / rate), 1s);
-    if (!has_window_space()) is_pacing_limited_ = false;
+    is_pacing_limited_ = has_window_space();
     if (timeout_deadline_ == kNever || bytes_in_flight == 0) restart_timer(now);
   }
   return &segment;
+}
+
+double Sender::get_pacing_rate() const {
+  return has_outage_allowance() ? controller_->get_bandwidth_estimate()
+                                : controller_->get_pacing_rate();
+}
+
+Duration Sender::compute_pacing_credit(double rate) const {
+  if (!is_pacing_limited_) return pacing_credit_;
+  return std::max(pacing_credit_, from_seconds(std::min(controller_->get_max_burst_size() / rate,
+                                                        to_seconds(kLateTurnCredit))));
+}
+
+std::uint64_t Sender::compute_burst_size(TimePoint now) const {
+  const double rate = get_pacing_rate();
+  const Duration credit = std::clamp(now - next_send_time_, {}, compute_pacing_credit(rate));
+  const std::uint64_t window = controller_->get_window();
+  return std::min(static_cast<std::uint64_t>(rate * to_seconds(credit)),
+                  window - std::min(window, get_bytes_in_flight()));
 }
 
 std::optional<std::size_t> Sender::find_blocking_segment() const {

@@ -46,6 +46,8 @@ class Sender {
            !has_scattered_losses();
   }
   [[nodiscard]] bool is_pacing_ready(TimePoint now) const { return next_send_time_ <= now; }
+  // The bytes that the congestion window and pacing allow at once.
+  [[nodiscard]] std::uint64_t compute_burst_size(TimePoint now) const;
   void pause_until(TimePoint time) { next_send_time_ = std::max(next_send_time_, time); }
   // Bytes that may still be enqueued within this subflow's receive window.
   [[nodiscard]] std::uint64_t get_window_space() const {
@@ -104,6 +106,9 @@ class Sender {
                                must_retransmit_head() || has_outage_allowance() ||
                                (scoreboard_.has_lost() && retransmission_credit_ >= get_mss()));
   }
+  [[nodiscard]] double get_pacing_rate() const;
+  // The unused time that the pacer makes up for.
+  [[nodiscard]] Duration compute_pacing_credit(double rate) const;
   [[nodiscard]] congestion::AckSample start_sample(TimePoint now) const;
   void finish_sample(congestion::AckSample& sample);
 
