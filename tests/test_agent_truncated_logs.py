@@ -322,6 +322,31 @@ def test_copy_outside_the_spool_continues_a_log_after_a_stop(testbed, options):
     assert len(os.listdir(old_directory)) == 1
 
 
+@pytest.mark.parametrize("options", ["copytruncate", "copytruncate\ncompress", "create"])
+def test_generation_that_was_rotated_out_of_the_spool_unread_is_saved(testbed, options):
+    agent = Agent(open_route(testbed), FOLLOW_RULE)
+    path = agent.spool / "engine.log"
+    old_directory = testbed.make_path("old")
+    old_directory.mkdir()
+    config_path = testbed.make_path("logrotate.conf")
+    config_path.write_text(f"{path} {{\nrotate 9\nolddir {old_directory}\n{options}\n}}\n")
+    config_path.chmod(0o644)
+    with path.open("ab", buffering=0) as writer:
+        writer.write(b"sent")
+        agent.start()
+        agent.wait_for_commit()
+        agent.process.stop()
+    for line in (b" unsent", b"second", b"third"):
+        with path.open("ab") as writer:
+            writer.write(line)
+        run_checked([shutil.which("logrotate", path=SEARCH_PATH), "--force",
+                     "--state", testbed.make_path("logrotate.state"), config_path])
+    agent.start()
+    wait_for_hashes(agent, [b"sent unsent", b"second", b"third"])
+    assert count_stored_bytes(agent) == len("sent unsent" "second" "third")
+    assert len(os.listdir(old_directory)) == 3
+
+
 @pytest.mark.parametrize("options", [[], ["--remove"], ["--zero"]])
 def test_unsent_lines_survive_shred(testbed, options):
     agent = Agent(open_route(testbed), FOLLOW_RULE)

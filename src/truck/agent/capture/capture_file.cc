@@ -4,6 +4,7 @@
 
 #include <algorithm>
 
+#include "base/rotated_name.h"
 #include "truck/agent/core/spool_path.h"
 #include "upload/protocol/protocol.h"
 
@@ -19,6 +20,12 @@ constexpr std::uint64_t kDataOffset = kSlotCount * kSlotSize;
 constexpr std::size_t kAllocatedSlotSize = 4 * kKibibyte;
 
 }  // namespace
+
+// The copy of an unread generation has the time of its rotation in its name.
+std::string CaptureHeader::get_log_name() const {
+  if (has_overwritten_bytes) return path;
+  return has_outside_copy ? remove_rotation_time(name).value_or(name) : name;
+}
 
 Buffer encode_frame(Bytes payload) {
   Buffer frame(kFrameHeaderSize + payload.size());

@@ -53,9 +53,7 @@ struct CaptureHeader {
   std::uint64_t overwritten_id = 0;
 
   // The name that selects its rule.
-  [[nodiscard]] const std::string& get_log_name() const {
-    return has_overwritten_bytes ? path : name;
-  }
+  [[nodiscard]] std::string get_log_name() const;
 
   HAUL_FIELDS(id, number, name, path, moved_path, stat, source_stat, creation_time_ns,
               first_modification_time_ns, start_offset, prefix_state, captured_size,

@@ -158,6 +158,17 @@ std::set<std::string> CaptureTable::list_log_names() const {
   return names;
 }
 
+CopyScope CaptureTable::make_copy_scope(const CaptureHeader& header) const {
+  CopyScope scope{list_log_names()};
+  for (const Generation& generation : generations_) {
+    const CaptureHeader& other = generation.get_header();
+    if (other.name == header.name && other.number > header.number && !other.has_unknown_order)
+      scope.max_unread_time_ns =
+          std::min(scope.max_unread_time_ns, other.first_modification_time_ns);
+  }
+  return scope;
+}
+
 void CaptureTable::handle_write(std::uint64_t inode) {
   for (RetainedLog& log : retained_logs_) {
     if (log.candidate.stat.inode == inode && !std::exchange(log.was_written, true))
@@ -205,8 +216,8 @@ void CaptureTable::update_generation(Generation& generation) {
     if (!may_end_generation(generation)) return;
     return run_job(
         generation, JobPurpose::kCompare,
-        [settings = make_settings(), log_names = list_log_names()](LogReader& reader) {
-          reader.end_generation(settings, log_names);
+        [settings = make_settings(), scope = make_copy_scope(header)](LogReader& reader) {
+          reader.end_generation(settings, scope);
         },
         [this, &generation] { request_poll(generation); });
   }
@@ -320,6 +331,8 @@ void CaptureTable::apply_state(Generation& generation, GenerationState state) {
     generation.notify_transfer();
   if (const std::shared_ptr<CaptureFile> capture = generation.reader->take_overwritten_capture())
     add_stored_generation({capture->get_header(), capture});
+  for (GenerationState& unread_state : generation.reader->take_unread_generations())
+    add_stored_generation(std::move(unread_state));
   schedule_update();
 }
 

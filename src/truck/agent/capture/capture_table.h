@@ -90,6 +90,7 @@ class CaptureTable final : public Task {
   [[nodiscard]] bool has_successor(const Generation& generation) const;
   [[nodiscard]] bool has_room() const;
   [[nodiscard]] std::set<std::string> list_log_names() const;
+  [[nodiscard]] CopyScope make_copy_scope(const CaptureHeader& header) const;
 
   void update_generation(Generation& generation);
   void run_job(

@@ -26,6 +26,12 @@ std::size_t find_nonzero_end(Bytes bytes) {
   return to_string_view(bytes).find_last_not_of('\0') + 1;
 }
 
+Expected<Sha256State> hash_prefix(const LogSource& source) {
+  return hash_range({source.file, source.watch}, 0, source.start_offset);
+}
+
+}  // namespace
+
 Expected<Sha256State> hash_range(const LogSource& source, std::uint64_t offset,
                                  std::uint64_t end_offset) {
   Sha256State state;
@@ -35,12 +41,6 @@ Expected<Sha256State> hash_range(const LogSource& source, std::uint64_t offset,
   }));
   return state;
 }
-
-Expected<Sha256State> hash_prefix(const LogSource& source) {
-  return hash_range({source.file, source.watch}, 0, source.start_offset);
-}
-
-}  // namespace
 
 bool is_zero(Bytes bytes) { return find_nonzero_end(bytes) == 0; }
 
@@ -450,26 +450,8 @@ Expected<> LogReader::attach_source(const Comparison& comparison, const std::str
   return {};
 }
 
-// The search shows that a file belongs to the log, and its bytes that it belongs to this
-// generation.
-void LogReader::attach_outside_copy(const std::set<std::string>& log_names) {
-  const CopyQuery query{header_.name, header_.stat.modification_time_ns,
-                        read_capture_space().usable_bytes / 2, log_names};
-  settings_.find_copies(query, [this](const std::shared_ptr<SpoolFile>& file) {
-    if (file->read_stat().value_or(FileStat{}).size <= header_.start_offset + header_.captured_size)
-      return false;
-    const Expected<Comparison> comparison = compare_file(settings_, file);
-    if (!comparison || comparison->kind != Comparison::Kind::kExtension) return false;
-    header_.has_outside_copy = true;
-    return attach_source(*comparison, header_.path, /*is_original=*/false).has_value();
-  });
-}
-
-void LogReader::end_generation(const CaptureSettings& settings,
-                               const std::set<std::string>& log_names) {
-  settings_ = settings;
-  if (settings.find_copies && header_.stat.size > 0 && !header_.is_complete)
-    attach_outside_copy(log_names);
+void LogReader::end_generation(const CaptureSettings& settings, const CopyScope& scope) {
+  if (!header_.is_complete) attach_outside_copy(settings, scope);
   if (state_.source) return;
   if (header_.gap_cause == GapCause::kNone &&
       (!header_.is_complete || header_.captured_size < header_.stat.size))

@@ -2,6 +2,10 @@
 // journal/log-capture.md.
 #pragma once
 
+#include <limits>
+#include <utility>
+#include <vector>
+
 #include "truck/agent/capture/generation_file.h"
 #include "truck/agent/core/file_version.h"
 
@@ -73,7 +77,15 @@ struct Comparison {
   LogSource source;
 };
 
+struct CopyScope {
+  std::set<std::string> log_names;  // Of all generations.
+  // A later copy belongs to a generation that the agent has read.
+  std::int64_t max_unread_time_ns = std::numeric_limits<std::int64_t>::max();
+};
+
 bool is_zero(Bytes bytes);
+Expected<Sha256State> hash_range(const LogSource& source, std::uint64_t offset,
+                                 std::uint64_t end_offset);
 
 // The methods block, and run in one job at a time.
 class LogReader {
@@ -84,14 +96,17 @@ class LogReader {
   [[nodiscard]] const GenerationState& get_state() const { return state_; }
   void read_log(const CaptureSettings& settings, const ReadRequest& request);
 
-  // These three need a generation without a source.
+  // These four need a generation without a source.
   Expected<Comparison> compare_file(const CaptureSettings& settings,
                                     const std::shared_ptr<SpoolFile>& file);
   // A file that is not `is_original` is a copy, so the log itself may have had further bytes.
   Expected<> attach_source(const Comparison& comparison, const std::string& path, bool is_original);
   // Unless a copy outside the spool has all of its bytes and more, and becomes its source.
-  // `log_names` are those of all generations.
-  void end_generation(const CaptureSettings& settings, const std::set<std::string>& log_names);
+  void end_generation(const CaptureSettings& settings, const CopyScope& scope);
+  // Returns the generation's own copy outside the spool. Each later one becomes a generation for
+  // take_unread_generations().
+  std::optional<Comparison> search_outside_copies(const CaptureSettings& settings,
+                                                  const CopyScope& scope);
 
   // The source starts another generation, or else it may continue this one later.
   void release_source();
@@ -100,6 +115,10 @@ class LogReader {
   // Once the generation is complete: the bytes that its updates have replaced, if any. Does not
   // block.
   std::shared_ptr<CaptureFile> take_overwritten_capture();
+  // Does not block.
+  std::vector<GenerationState> take_unread_generations() {
+    return std::exchange(unread_generations_, {});
+  }
   // Before the first job: the capture of CaptureHeader::overwritten_id.
   void set_overwritten_capture(std::shared_ptr<CaptureFile> capture) {
     overwritten_capture_ = std::move(capture);
@@ -122,7 +141,8 @@ class LogReader {
 
   Expected<> open_source(const CaptureSettings& settings, const ReadRequest& request);
   Expected<> find_path(SpoolFileSystem& spool, const std::string& other_path);
-  void attach_outside_copy(const std::set<std::string>& log_names);
+  void attach_outside_copy(const CaptureSettings& settings, const CopyScope& scope);
+  void add_unread_generation(const OutsideCopy& copy);
   Expected<> update_content(const CaptureSettings& settings, const ReadRequest& request);
   [[nodiscard]] CaptureSpace read_capture_space() const;
   // Returns the number of bytes that may still be captured.
@@ -160,6 +180,7 @@ class LogReader {
   CaptureSettings settings_;  // Both are those of the last job.
   std::uint64_t spare_id_ = 0;
   std::shared_ptr<CaptureFile> overwritten_capture_;
+  std::vector<GenerationState> unread_generations_;
   LogSource source_;
   Buffer head_;  // The first and the last bytes of the generation.
   Buffer tail_;

@@ -60,9 +60,19 @@ void open_candidate(const CaptureSettings& settings, SourceMatch& match) {
   candidate.stat = candidate.file->read_stat().value_or(candidate.stat);
 }
 
-void match_last_source(const CaptureSettings& settings, const std::shared_ptr<LogReader>& reader,
+void match_last_source(const MatchJob& job, const std::shared_ptr<LogReader>& reader,
                        SourceMatch& match) {
+  const CaptureSettings& settings = job.settings;
   const CaptureHeader& header = reader->get_state().header;
+  // An empty log matches after any number of truncations, and a moved one after any number of
+  // later rotations.
+  const bool may_hide_rotations =
+      (header.stat.size == 0 &&
+       match.candidate.stat.modification_time_ns != header.source_stat->modification_time_ns) ||
+      (match.candidate.is_recovered &&
+       match.candidate.file->read_usage().value_or(FileUsage{}).is_linked);
+  if (may_hide_rotations && header.path == header.name && header.moved_path.empty())
+    reader->search_outside_copies(settings, {job.log_names});
   const auto comparison = reader->compare_file(settings, match.candidate.file);
   if (!comparison) return;
   const bool has_lost_tail = header.gap_cause == GapCause::kReboot ||
@@ -125,7 +135,7 @@ std::vector<SourceMatch> MatchJob::operator()() const {
                 [&](const auto& reader, const CaptureHeader& header, SourceMatch& match) {
                   if ((match.candidate.path == header.path) == is_at_path &&
                       is_last_source(header, match.candidate.path, match.candidate.stat))
-                    match_last_source(settings, reader, match);
+                    match_last_source(*this, reader, match);
                 });
   }
   for (const Comparison::Kind kind :

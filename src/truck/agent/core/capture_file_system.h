@@ -52,8 +52,15 @@ struct CopyQuery {
   std::set<std::string> log_names;  // Of all generations.
 };
 
+struct OutsideCopy {
+  std::shared_ptr<SpoolFile> file;  // Decompressed.
+  std::string directory;
+  std::int64_t modification_time_ns = 0;
+  bool is_configured = false;  // logrotate's configuration rotates the log into `directory`.
+};
+
 // Returns true to end the search.
-using CopyVisitor = std::function<bool(const std::shared_ptr<SpoolFile>& file)>;
+using CopyVisitor = std::function<bool(const OutsideCopy& copy)>;
 // Blocks. Visits files outside the spool that have a rotated name of the log, and that no
 // other log may have produced; the oldest first.
 using CopyFinder = std::function<void(const CopyQuery& query, const CopyVisitor& visitor)>;

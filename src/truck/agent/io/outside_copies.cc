@@ -29,7 +29,7 @@ namespace fs = std::filesystem;
 constexpr int kMaxDepth = 3;
 constexpr std::size_t kMaxTreeEntryCount = 100'000;
 constexpr std::size_t kMaxDirectoryEntryCount = 20'000;
-constexpr std::size_t kMaxCopyCount = 16;
+constexpr std::size_t kMaxCopyCount = 1024;
 constexpr std::size_t kMaxConfigSize = kMebibyte;
 
 // It does not wait for the server of a mount.
@@ -144,9 +144,9 @@ bool has_name_or_extension(fs::path path, const fs::path& log_name) {
          path.extension() == log_name.extension();
 }
 
-// By modification time.
-std::set<std::pair<std::int64_t, fs::path>> list_copies(const CopySearch& copy_search,
-                                                        const CopyQuery& query) {
+// By modification time, with OutsideCopy::is_configured.
+std::map<std::pair<std::int64_t, fs::path>, bool> list_copies(const CopySearch& copy_search,
+                                                              const CopyQuery& query) {
   const LogSearch& search = copy_search.search;
   const fs::path spool_directory = resolve_path(search.spool_directory);
   const fs::path log = spool_directory / query.log_name;
@@ -165,20 +165,24 @@ std::set<std::pair<std::int64_t, fs::path>> list_copies(const CopySearch& copy_s
     old_directories.insert(resolve_path(log.parent_path() / rule.old_directory));
   for (const fs::path& directory : old_directories)
     std::ranges::copy(list_files(directory, 0), std::back_inserter(paths));
+  const auto is_configured = [&](const fs::path& path) {
+    const auto entry = rotated_logs.find(path.parent_path());
+    return entry != rotated_logs.end() && entry->second.contains(log);
+  };
   const auto is_copy = [&](const fs::path& path) {
     const auto entry = rotated_logs.find(path.parent_path());
     if (entry == rotated_logs.end()) return has_unique_path(path, log, logs);
     return has_unique_name(path, log, entry->second) &&
-           (entry->second.contains(log) || has_unique_path(path, log, logs));
+           (is_configured(path) || has_unique_path(path, log, logs));
   };
-  std::set<std::pair<std::int64_t, fs::path>> copies;
+  std::map<std::pair<std::int64_t, fs::path>, bool> copies;
   for (const fs::path& path : paths) {
     if (!has_name_or_extension(path, query.log_name) ||
         !is_rotated_out_of_spool(search, path, query.log_name))
       continue;
     const auto stat = upload::read_stat_at(AT_FDCWD, path.c_str(), path).value_or(std::nullopt);
     if (stat && stat->modification_time_ns >= query.min_modification_time_ns && is_copy(path))
-      copies.emplace(stat->modification_time_ns, path);
+      copies[{stat->modification_time_ns, path}] = is_configured(path);
   }
   return copies;
 }
@@ -189,13 +193,15 @@ void CopySearch::operator()(const CopyQuery& query, const CopyVisitor& visitor) 
   const fs::path& spool_directory = search.spool_directory;
   const auto close_counter = std::make_shared<WriteCloseCounter>();
   std::size_t copy_count = 0;
-  for (const auto& [time_ns, path] : list_copies(*this, query)) {
+  for (const auto& [key, is_configured] : list_copies(*this, query)) {
+    const auto& [time_ns, path] = key;
     if (++copy_count > kMaxCopyCount) return;
     FileDescriptor file(::open(path.c_str(), O_RDONLY | O_NOFOLLOW | O_NONBLOCK | O_CLOEXEC));
     if (file.is_valid() && has_compressed_extension(path))
       file = decompress_file(file, path, spool_directory, query.max_decompressed_size);
-    if (file.is_valid() && visitor(make_posix_spool_file(std::move(file), path, close_counter,
-                                                         search.close_descriptor)))
+    if (file.is_valid() && visitor({make_posix_spool_file(std::move(file), path, close_counter,
+                                                          search.close_descriptor),
+                                    path.parent_path(), time_ns, is_configured}))
       return;
   }
 }

@@ -1,5 +1,7 @@
 #include "truck/agent/io/outside_copies.h"
 
+#include "base/file.h"
+#include "base/rotated_name.h"
 #include "truck/agent/io/testing/follow_fixture.h"
 
 namespace haul::agent {
@@ -70,6 +72,68 @@ TEST_F(OutsideCopyTest, CopyOfTheLogOfAnotherProgramIsNotUploaded) {
                                               far_.directory.native(), near_.directory.native()));
   near_.write_file("old/engine.log.1", "sent by a configured log");
   expect_version("sent");
+}
+
+class UnreadCopyTest : public OutsideCopyTest {
+ protected:
+  // Each generation is saved once, also after further starts.
+  void expect_unread_copies(const std::vector<std::string>& expected_contents) {
+    for (const Duration run_time : {Duration(1ms), Duration(20ms), Duration(30s), Duration(5min)}) {
+      start_agent();
+      run_agent(run_time);
+    }
+    std::vector<std::string> contents;
+    for (const auto& [key, content] : get_ingest().contents) {
+      if (remove_rotation_time(key.name) == "engine.log")
+        std::ranges::copy(list_complete_versions(key.name), std::back_inserter(contents));
+    }
+    EXPECT_THAT(contents, testing::UnorderedElementsAreArray(expected_contents));
+  }
+};
+
+TEST_F(UnreadCopyTest, LaterCopiesAreSavedUnderDatedNames) {
+  near_.write_file("old/engine.log.3", "sent unsent");
+  near_.write_file("old/engine.log.2", "second");
+  near_.write_file("other/engine.log.2", "of an unknown log");
+  near_.write_file("old/engine.log.1", "sent third");
+  spool_.write_file("engine.log", "latest");
+  expect_unread_copies({"second", "sent third"});
+  EXPECT_THAT(list_complete_versions("engine.log"), testing::ElementsAre("sent unsent", "latest"));
+}
+
+TEST_F(UnreadCopyTest, ConfigurationIdentifiesACopyWithoutItsPredecessor) {
+  far_.write_file("conf.d/engine", fmt::format("{}/spool/*.log {{\nolddir {}/old\n}}",
+                                               near_.directory.native(), far_.directory.native()));
+  far_.write_file("old/engine.log.1", "second");
+  remove(path_);
+  expect_unread_copies({"second"});
+}
+
+TEST_F(UnreadCopyTest, CopyOfALogThatWasEmptyIsSaved) {
+  start_agent();
+  run_agent(1s);
+  near_.write_file("old/engine.log.2", "sent");
+  resize_file(path_, 0);
+  run_agent(10s);
+  stop_agent();
+  near_.write_file("old/engine.log.1", "second");
+  spool_.write_file("engine.log", "");
+  expect_unread_copies({"second"});
+}
+
+TEST_F(UnreadCopyTest, CopiesOfCapturedGenerationsAreNotSavedAgain) {
+  start_agent();
+  run_agent(1s);
+  for (const auto& [copy, next_content] :
+       {std::pair("old/engine.log.2", "second"), {"old/engine.log.1", "third"}}) {
+    near_.write_file(copy, read_file(path_, kKibibyte).value());
+    spool_.write_file("engine.log", next_content);
+    run_agent(1s);
+  }
+  run_agent(10s);
+  expect_unread_copies({});
+  EXPECT_THAT(list_complete_versions("engine.log"),
+              testing::ElementsAre("sent", "second", "third"));
 }
 
 // Two logs have one base name and one header, and only can0 has a frame in its copy.

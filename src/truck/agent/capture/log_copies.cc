@@ -1,0 +1,95 @@
+// The part of LogReader that handles the copies that rotations have made outside the spool. See
+// journal/copies-outside-the-spool.md.
+#include <absl/time/time.h>
+
+#include <algorithm>
+#include <filesystem>
+
+#include "base/rotated_name.h"
+#include "truck/agent/capture/log_reader.h"
+
+namespace haul::agent {
+namespace {
+
+std::string make_dated_name(const std::filesystem::path& log_name, std::int64_t time_ns) {
+  return make_derived_name(
+      log_name.parent_path() / log_name.stem(),
+      absl::FormatTime(kRotationTimeFormat, absl::FromUnixNanos(time_ns), absl::UTCTimeZone()) +
+          log_name.extension().native());
+}
+
+}  // namespace
+
+// The search shows that a file belongs to the log, and its bytes that it belongs to this
+// generation. An unread copy has no such bytes, so its directory must be known as the log's.
+std::optional<Comparison> LogReader::search_outside_copies(const CaptureSettings& settings,
+                                                           const CopyScope& scope) {
+  if (!settings.find_copies) return std::nullopt;
+  settings_ = settings;
+  const bool is_empty = header_.stat.size == 0;
+  // An earlier start has searched the copies up to the time of the source that it attached.
+  const std::int64_t read_time_ns = header_.source_stat.value_or(header_.stat).modification_time_ns;
+  const std::int64_t min_unread_time_ns =
+      std::max(read_time_ns, header_.stat.modification_time_ns) + 1;
+  std::optional<Comparison> own_copy;
+  std::string own_directory;
+  const auto visit_copy = [&](const OutsideCopy& copy) {
+    if (!is_empty && !own_copy) {
+      const Expected<Comparison> comparison = compare_file(settings_, copy.file);
+      if (comparison && comparison->kind == Comparison::Kind::kExtension) {
+        own_copy = *comparison;
+        own_directory = copy.directory;
+        return header_.has_outside_copy;
+      }
+    }
+    if (header_.has_outside_copy) return false;
+    if (copy.modification_time_ns > scope.max_unread_time_ns)
+      return is_empty || own_copy.has_value();
+    if (copy.directory == own_directory ||
+        ((is_empty || copy.is_configured) && copy.modification_time_ns >= min_unread_time_ns))
+      add_unread_generation(copy);
+    return false;
+  };
+  settings.find_copies({header_.get_log_name(), header_.stat.modification_time_ns,
+                        read_capture_space().usable_bytes / 2, scope.log_names},
+                       visit_copy);
+  return own_copy;
+}
+
+void LogReader::attach_outside_copy(const CaptureSettings& settings, const CopyScope& scope) {
+  const std::optional<Comparison> copy = search_outside_copies(settings, scope);
+  if (!copy || state_.version.stat.size <= header_.start_offset + header_.captured_size) return;
+  header_.has_outside_copy = true;
+  std::ignore = attach_source(*copy, header_.path, /*is_original=*/false);
+}
+
+// The generation has only the hash of `copy`, by which its own search finds that file again. It is
+// durable before this generation changes, and a search that a crash repeats derives the same id.
+void LogReader::add_unread_generation(const OutsideCopy& copy) {
+  const std::uint64_t size = copy.file->read_stat().value_or(FileStat{}).size;
+  const auto hash_state =
+      hash_range({copy.file, settings_.captures->watch_log(copy.file)}, 0, size);
+  if (size == 0 || !hash_state) return;
+  const std::int64_t time_ns = copy.modification_time_ns;
+  const std::string name = make_dated_name(header_.name, time_ns);
+  CaptureHeader header{.id = load_big_endian<std::uint64_t>(hash_state->compute_digest().data()) ^
+                             header_.id ^ static_cast<std::uint64_t>(time_ns),
+                       .number = header_.number,
+                       .name = name,
+                       .path = name,
+                       .stat = header_.stat,
+                       .creation_time_ns = header_.stat.modification_time_ns,
+                       .first_modification_time_ns = time_ns,
+                       .uncaptured_state = *hash_state,
+                       .has_outside_copy = true};
+  header.stat.size = size;
+  header.stat.modification_time_ns = time_ns;
+  if (settings_.spool->read_stat(make_capture_path(header.id))) return;
+  const std::shared_ptr<CaptureFile> capture =
+      CaptureFile::create_file(settings_.spool, *settings_.captures, header, settings_.boot_id)
+          .value_or(nullptr);
+  if (capture) std::ignore = capture->sync();
+  unread_generations_.push_back({std::move(header), capture});
+}
+
+}  // namespace haul::agent
