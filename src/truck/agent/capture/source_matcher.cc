@@ -1,6 +1,7 @@
 #include "truck/agent/capture/source_matcher.h"
 
 #include <algorithm>
+#include <deque>
 
 #include "truck/agent/capture/copy_identity.h"
 #include "truck/agent/core/spool_path.h"
@@ -11,6 +12,7 @@ namespace haul::agent {
 namespace {
 
 constexpr std::uint64_t kComparedSize = 4 * kKibibyte;
+constexpr std::size_t kMaxSearchedEntryCount = 100'000;
 
 // Compares the end of the common range, without trailing zeros: a program that copies a file may
 // set its size first, and a preallocated log is written after its copy.
@@ -46,6 +48,27 @@ bool is_copy_of_log(const MatchJob& job, const CaptureHeader& header,
   const std::string adjacent_log = get_directory(candidate.path) + get_base_name(header.name);
   return has_unique_path(candidate.path, header.name, job.log_names) &&
          (adjacent_log == header.name || !job.settings.spool->read_stat(adjacent_log));
+}
+
+// A log that no rule follows may share the directory of the copy, so the spool is searched for it.
+bool has_unfollowed_competitor(SpoolFileSystem& spool, const std::string& log_name,
+                               const std::string& copy_path) {
+  if (get_directory(copy_path) == get_directory(log_name)) return false;
+  std::set<std::string> log_names;
+  std::size_t entry_count = 0;
+  for (std::deque<std::string> directories{""};
+       !directories.empty() && entry_count < kMaxSearchedEntryCount; directories.pop_front()) {
+    for (const auto& [base_name, is_directory] :
+         spool.list_directory(directories.front()).value_or(std::vector<DirectoryEntry>{})) {
+      ++entry_count;
+      if (is_directory) {
+        directories.push_back(directories.front() + base_name + "/");
+      } else if (base_name == get_base_name(log_name)) {
+        log_names.insert(directories.front() + base_name);
+      }
+    }
+  }
+  return !has_unique_path(copy_path, log_name, log_names);
 }
 
 void open_candidate(const CaptureSettings& settings, SourceMatch& match) {
@@ -147,6 +170,8 @@ std::vector<SourceMatch> MatchJob::operator()() const {
         return;
       const auto comparison = reader->compare_file(settings, match.candidate.file);
       if (comparison && comparison->kind == kind &&
+          (match.candidate.is_recovered ||
+           !has_unfollowed_competitor(*settings.spool, header.name, match.candidate.path)) &&
           reader->attach_source(*comparison, match.candidate.path, /*is_original=*/false))
         match.reader = reader;
     });

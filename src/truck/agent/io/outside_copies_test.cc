@@ -1,5 +1,7 @@
 #include "truck/agent/io/outside_copies.h"
 
+#include <fcntl.h>
+
 #include "base/file.h"
 #include "base/rotated_name.h"
 #include "truck/agent/io/testing/follow_fixture.h"
@@ -62,6 +64,20 @@ TEST_F(OutsideCopyTest, OtherFilesAreNotUploaded) {
   last_write_time(near_.directory / "old/engine.log.2", last_write_time(path_) - 1s);
   near_.write_file("old/engine.log.3.gz", "\x1f\x8b damaged");
   expect_version("sent");
+}
+
+TEST_F(OutsideCopyTest, CopyThatMayBelongToAnUnfollowedLogKeepsItsName) {
+  config_.spool.rules.rules.insert(config_.spool.rules.rules.begin(), {.pattern = "other/*"});
+  spool_.write_file("other/engine.log", "");
+  const FileDescriptor writer(
+      ::open((spool_.directory / "other/engine.log").c_str(), O_WRONLY | O_CLOEXEC));
+  spool_.write_file("old/engine.log.1", "sent by an unfollowed log");
+  remove(path_);
+  start_agent();
+  run_agent(5min);
+  EXPECT_THAT(list_complete_versions("engine.log"), testing::ElementsAre("sent"));
+  EXPECT_THAT(list_complete_versions("old/engine.log.1"),
+              testing::ElementsAre("sent by an unfollowed log"));
 }
 
 TEST_F(OutsideCopyTest, CopyOfTheLogOfAnotherProgramIsNotUploaded) {
