@@ -50,6 +50,7 @@ class Watch final : public agent::LogWatch {
     return truncation_count_.value_or(inode_->truncation_count) == inode_->truncation_count;
   }
   std::uint64_t find_data(std::uint64_t offset) override { return offset; }
+  bool write_back_pages() override { return true; }
 
  private:
   InodePtr inode_;

@@ -280,7 +280,7 @@ void CaptureTable::read_log(Generation& generation, bool is_poll) {
       .written_back_size = generation.written_back_size,
       .may_scan_growing_log = now >= generation.growing_log_budget.get_next_scan_time(),
       .may_scan_updated_log = now >= generation.updated_log_budget.get_next_scan_time(),
-      .may_have_dirty_pages = is_poll && now < generation.modification_time + kWritebackTime,
+      .is_idle = now >= generation.modification_time + kWritebackTime,
       .starts_reread = generation.started_reread_count < generation.requested_reread_count,
       .spare_id = context_.random.draw_u64()};
   run_job(

@@ -172,12 +172,16 @@ Expected<> LogReader::update_content(const CaptureSettings& settings, const Read
   state_.suspects_update = header_.is_updated || (is_modified && *size == header_.stat.size) ||
                            (state_.suspects_update && state_.unscanned_size > 0);
   HAUL_TRY(append_bytes(*size, *usable_bytes, /*is_limited=*/true));
+  const bool may_have_mapped_write = request.is_poll && may_have_dirty_pages_;
+  may_have_dirty_pages_ =
+      is_modified || !request.is_idle ||
+      (may_have_dirty_pages_ && !(request.is_poll && source_.watch->write_back_pages()));
   if (state_.is_rereading && !reread_end_) {
     scan_offset_ = 0;
     reread_end_ = old_size;
     state_.unscanned_size = old_size;
   } else if (old_size > 0 &&
-             (is_modified || request.may_have_hidden_write || request.may_have_dirty_pages)) {
+             (is_modified || request.may_have_hidden_write || may_have_mapped_write)) {
     state_.unscanned_size = header_.captured_size;
   } else if (state_.unscanned_size > 0) {
     state_.unscanned_size += header_.captured_size - old_size;

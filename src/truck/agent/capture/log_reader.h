@@ -35,8 +35,7 @@ struct ReadRequest {
   std::uint64_t written_back_size = 0;
   bool may_scan_growing_log = false;
   bool may_scan_updated_log = false;
-  // A writer with a mapping may have changed a page again, which leaves the modification time.
-  bool may_have_dirty_pages = false;
+  bool is_idle = false;  // Its modification time has not moved for as long as a writeback takes.
   bool starts_reread = false;  // Of the whole source, without a budget.
   std::uint64_t spare_id = 0;  // Random, for a capture of overwritten bytes.
 };
@@ -185,6 +184,8 @@ class LogReader {
   Buffer head_;  // The first and the last bytes of the generation.
   Buffer tail_;
   bool is_new_ = false;  // No read_log() has succeeded.
+  // A writer with a mapping may change a page again, which leaves the modification time.
+  bool may_have_dirty_pages_ = true;
   bool is_preallocated_ = false;
   std::uint64_t nonzero_end_ = 0;            // Of the last nonzero byte that a search has found.
   std::uint64_t search_offset_ = 0;          // Where the next poll searches the preallocated zeros.

@@ -34,6 +34,8 @@ class LogWatch {
   virtual bool is_intact() = 0;
   // The log has only zeros from `offset` to the result, which may exceed its size.
   virtual std::uint64_t find_data(std::uint64_t offset) = 0;
+  // Returns true if the next write through a mapping will move the modification time.
+  virtual bool write_back_pages() = 0;
 };
 
 // Thread-safe; every method blocks. Paths are those of SpoolFileSystem.

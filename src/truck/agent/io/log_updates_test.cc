@@ -201,6 +201,15 @@ class MappedLogTest : public FollowTest {
     return status;
   }
 
+  void expect_late_update() {
+    run_agent(70s);
+    mapping_[10'000] = 'b';
+    run_agent(750ms);
+    resize_file(path_, 0);
+    run_agent(1min);
+    EXPECT_EQ(list_complete_versions("engine.log").at(0).at(10'000), 'b');
+  }
+
   char* mapping_ = nullptr;
 };
 
@@ -211,6 +220,21 @@ TEST_F(MappedLogTest, FirstUpdateSurvivesATruncation) {
   run_agent(1min);
   EXPECT_EQ(list_complete_versions("engine.log").at(0).at(10'000), 'b');
 }
+
+TEST_F(MappedLogTest, UpdateOfAnIdleLogSurvivesATruncation) { expect_late_update(); }
+
+// Linux never writes such a page back, so no later write moves the modification time.
+class TmpfsMappedLogTest : public MappedLogTest {
+ protected:
+  TmpfsMappedLogTest() {
+    remove(spool_.directory);
+    create_directory_symlink(tmpfs_.directory, spool_.directory);
+  }
+
+  TemporarySpool tmpfs_{"/dev/shm"};
+};
+
+TEST_F(TmpfsMappedLogTest, UpdateOfAnIdleLogSurvivesATruncation) { expect_late_update(); }
 
 TEST_F(MappedLogTest, DrainWaitsForAnAppendAfterManyZeros) {
   mapping_[20 * kMebibyte] = 'b';

@@ -1,6 +1,7 @@
 #include "truck/agent/io/posix_captures.h"
 
 #include <fcntl.h>
+#include <linux/magic.h>
 #include <spdlog/spdlog.h>
 #include <sys/mman.h>
 #include <sys/random.h>
@@ -200,6 +201,14 @@ class Captures final : public PosixCaptures, public std::enable_shared_from_this
       const std::uint64_t size = log_->read_stat().value_or(FileStat{}).size;
       const off_t result = ::lseek(log_->get_descriptor(), static_cast<off_t>(offset), SEEK_DATA);
       return result >= 0 ? result : errno == ENXIO ? std::max(size, offset) : offset;
+    }
+    // The first two never write a page back, and an overlay does not reveal what it is based on.
+    bool write_back_pages() override {
+      const std::int64_t type = read_file_system_type(log_->get_descriptor());
+      return type != TMPFS_MAGIC && type != RAMFS_MAGIC && type != OVERLAYFS_SUPER_MAGIC &&
+             ::sync_file_range(log_->get_descriptor(), 0, 0,
+                               SYNC_FILE_RANGE_WAIT_BEFORE | SYNC_FILE_RANGE_WRITE |
+                                   SYNC_FILE_RANGE_WAIT_AFTER) == 0;
     }
 
    private:
