@@ -76,6 +76,47 @@ TEST_F(CaptureScheduleTest, DeletedLogSurvivesPowerLossesAndStartsOnAFullDisk) {
   }
 }
 
+// A sync of the capture would make its size durable, which costs a commit of the file system.
+TEST_F(CaptureScheduleTest, HeaderUpdatesSurviveAPowerLossWithoutASyncOfTheCapture) {
+  SimulatedSpool& spool = get_agent().get_spool();
+  const auto count_synced_bytes = [&] {
+    std::size_t byte_count = 0;
+    for (const auto& [path, inode] : spool.get_files()) {
+      if (path.starts_with(agent::kCaptureDirectory)) byte_count += inode->synced_content.size();
+    }
+    return byte_count;
+  };
+  for (std::size_t index = 0; index < 10; ++index) {
+    get_agent().set_link_up(false);
+    Buffer content(2000 + index, 'a');
+    const InodePtr log = spool.create_file("engine.log", content);
+    ++log->writer_count;
+    cluster_.run_for(2s);
+    std::size_t synced_byte_count = 0;
+    for (std::uint8_t counter = 1; counter <= 5; ++counter) {
+      if (counter == 2) synced_byte_count = count_synced_bytes();
+      content[0] = counter;
+      // Only the journal has the line of this byte.
+      if (counter > 2) content[content.size() - 150] = counter;
+      content.resize(content.size() + 100, counter == 5 ? 'a' : 0);
+      content.back() = 'a';
+      spool.write_file(*log, content);
+      cluster_.run_for(1500ms);
+    }
+    EXPECT_EQ(count_synced_bytes(), synced_byte_count);
+    get_agent().lose_power();
+    spool.delete_file("engine.log");
+    if (index % 2 == 1) spool.set_free_bytes(0);
+    get_agent().start_process();
+    get_agent().set_link_up(true);
+    ASSERT_TRUE(cluster_.run_for(1s) && wait_for_uploads()) << get_agent().describe_state();
+    expect_latest_size(first_, content.size(), "engine.log");
+    EXPECT_TRUE(std::ranges::count(cluster_.get_world().get_history().uploads,
+                                   to_hex(compute_sha256(content)), &history::Upload::sha256) > 0);
+    spool.set_free_bytes(SimulatedSpool::kDefaultFreeBytes);
+  }
+}
+
 TEST_F(CaptureScheduleTest, LogIsCapturedOnceAFullDiskHasSpaceAgain) {
   SimulatedSpool& spool = get_agent().get_spool();
   get_agent().set_link_up(false);

@@ -45,6 +45,12 @@ std::optional<Bytes> decode_frame(Bytes bytes) {
   return payload;
 }
 
+std::size_t compute_journaled_size(const std::vector<CaptureWrite>& writes) {
+  std::size_t size = 0;
+  for (const CaptureWrite& write : writes) size += sizeof(write) + write.bytes.size();
+  return size;
+}
+
 std::string make_capture_path(std::uint64_t id) {
   return fmt::format("{}{:016x}", kCaptureDirectory, id);
 }
@@ -82,7 +88,7 @@ Expected<std::shared_ptr<CaptureFile>> CaptureFile::create_file(
 }
 
 Expected<std::shared_ptr<CaptureFile>> CaptureFile::load_file(
-    std::shared_ptr<WritableFile> file, const std::vector<CaptureAppend>& appends,
+    std::shared_ptr<WritableFile> file, const std::vector<CaptureWrite>& writes,
     const std::string& boot_id) {
   const Expected<FileStat> stat = file->read_stat();
   HAUL_TRY(stat);
@@ -104,23 +110,25 @@ Expected<std::shared_ptr<CaptureFile>> CaptureFile::load_file(
   ++capture->slot_.sequence;
   capture->was_superseded_ = latest->is_superseded;
   capture->has_rebooted_ = latest->boot_id != boot_id;
-  HAUL_TRY(capture->recover_bytes(appends, stat->size - std::min(stat->size, kDataOffset)));
+  HAUL_TRY(capture->recover_bytes(writes, stat->size - std::min(stat->size, kDataOffset)));
+  capture->recover_patches(writes);
   capture->slot_.boot_id = boot_id;
   // A failure leaves the bytes readable, and the next sync() reports it.
   if (capture->slot_.header != latest->header ||
-      latest->synced_size < latest->header.captured_size || capture->needs_journal())
+      latest->synced_size < latest->header.captured_size ||
+      latest->synced_patch_count < latest->header.patch_count || capture->needs_journal())
     std::ignore = capture->sync();
   return capture;
 }
 
-Expected<> CaptureFile::recover_bytes(const std::vector<CaptureAppend>& appends,
+Expected<> CaptureFile::recover_bytes(const std::vector<CaptureWrite>& writes,
                                       std::uint64_t file_size) {
   CaptureHeader& header = slot_.header;
   std::uint64_t size =
       std::min(file_size, has_rebooted_ ? slot_.synced_size : header.captured_size);
   unwritten_offset_ = size;
-  for (const CaptureAppend& append : appends) {
-    if (append.id != header.id || append.offset > size ||
+  for (const CaptureWrite& append : writes) {
+    if (append.id != header.id || append.patch_number > 0 || append.offset > size ||
         append.offset + append.bytes.size() <= size)
       continue;
     Encoder(unwritten_bytes_).write_raw(Bytes(append.bytes).subspan(size - append.offset));
@@ -140,6 +148,25 @@ Expected<> CaptureFile::recover_bytes(const std::vector<CaptureAppend>& appends,
   unwritten_bytes_.resize(size - unwritten_offset_);
   if (unwritten_offset_ == file_size && !has_rebooted_) return {};
   return file_->resize(kDataOffset + unwritten_offset_);
+}
+
+// Without a reboot, the page cache has every patch, also those that the journal lacks.
+void CaptureFile::recover_patches(const std::vector<CaptureWrite>& writes) {
+  CaptureHeader& header = slot_.header;
+  for (const CaptureWrite& patch : writes) {
+    if (patch.id != header.id || patch.patch_number <= slot_.synced_patch_count) continue;
+    header.patch_count = std::max(header.patch_count, patch.patch_number);
+    if (!has_rebooted_) continue;
+    const std::uint64_t end_offset =
+        std::min(patch.offset + patch.bytes.size(), header.captured_size);
+    for (std::uint64_t offset = std::max(patch.offset, unwritten_offset_); offset < end_offset;
+         ++offset)
+      unwritten_bytes_[offset - unwritten_offset_] = patch.bytes[offset - patch.offset];
+    if (patch.offset >= unwritten_offset_) continue;
+    std::ignore = file_->write(
+        kDataOffset + patch.offset,
+        Bytes(patch.bytes).first(std::min(end_offset, unwritten_offset_) - patch.offset));
+  }
 }
 
 Expected<> CaptureFile::write_recovered_bytes() {
@@ -171,6 +198,24 @@ Expected<> CaptureFile::write_bytes(std::uint64_t offset, Bytes bytes) {
   return file_->write(kDataOffset + offset, bytes);
 }
 
+Expected<> CaptureFile::write_patch(std::uint64_t offset, Bytes bytes, std::uint64_t patch_number) {
+  HAUL_TRY(write_bytes(offset, bytes));
+  const std::scoped_lock lock(slot_mutex_);
+  if (!patches_) return {};
+  std::erase_if(*patches_, [&](const CaptureWrite& patch) {
+    return patch.offset >= offset && patch.offset + patch.bytes.size() <= offset + bytes.size();
+  });
+  patches_->push_back(
+      {slot_.header.id, offset, Buffer(bytes.begin(), bytes.end()), 0, patch_number});
+  if (compute_journaled_size(*patches_) > kMaxJournaledSize) patches_.reset();
+  return {};
+}
+
+std::optional<std::vector<CaptureWrite>> CaptureFile::take_patches() {
+  const std::scoped_lock lock(slot_mutex_);
+  return std::exchange(patches_, std::vector<CaptureWrite>{});
+}
+
 Expected<> CaptureFile::resize(std::uint64_t size) {
   {
     const std::scoped_lock lock(unwritten_mutex_);
@@ -192,12 +237,14 @@ Expected<> CaptureFile::sync() {
   const std::scoped_lock sync_lock(sync_mutex_);
   if (std::exchange(has_sync_failed_, true))
     return make_error(ErrorCause::kIo, "an earlier sync of the capture has failed");
-  const std::uint64_t size =
-      write_recovered_bytes() ? get_header().captured_size : unwritten_offset_;
+  const bool is_written = write_recovered_bytes().has_value();
+  const CaptureHeader header = get_header();
   HAUL_TRY(file_->sync());
   {
     const std::scoped_lock lock(slot_mutex_);
-    slot_.synced_size = std::min(size, slot_.header.captured_size);
+    slot_.synced_size =
+        std::min(is_written ? header.captured_size : unwritten_offset_, slot_.header.captured_size);
+    if (is_written) slot_.synced_patch_count = header.patch_count;
     HAUL_TRY(write_slot());
     ++slot_.sequence;
   }

@@ -63,15 +63,20 @@ struct CaptureHeader {
   bool operator==(const CaptureHeader&) const = default;
 };
 
-// Bytes that were appended to the capture `id`.
-struct CaptureAppend {
+// Bytes that were appended to the capture `id`, or that have replaced some of its bytes.
+struct CaptureWrite {
   std::uint64_t id = 0;
   std::uint64_t offset = 0;
   Buffer bytes;
   std::int64_t modification_time_ns = 0;
+  std::uint64_t patch_number = 0;  // CaptureHeader::patch_count after a patch; 0 for an append.
 
-  HAUL_FIELDS(id, offset, bytes, modification_time_ns)
+  HAUL_FIELDS(id, offset, bytes, modification_time_ns, patch_number)
 };
+
+// Of one capture in one journal frame. A second copy of more bytes would cost more than a sync.
+inline constexpr std::size_t kMaxJournaledSize = 24 * kKibibyte;
+std::size_t compute_journaled_size(const std::vector<CaptureWrite>& writes);
 
 // A frame is the SHA-256 of its payload, the payload's 32-bit size, and the payload.
 Buffer encode_frame(Bytes payload);
@@ -93,14 +98,19 @@ class CaptureFile {
   static Expected<std::shared_ptr<CaptureFile>> create_file(
       const std::shared_ptr<SpoolFileSystem>& spool, CaptureFileSystem& captures,
       const CaptureHeader& header, const std::string& boot_id);
-  // After another boot, it keeps only the synced bytes and those of `appends`, which are in order.
-  // Returns null if no header is intact, or after erase_content().
+  // After another boot, it keeps only the synced bytes and those of `writes`: the appends by
+  // offset, then the patches by number. Returns null if no header is intact, or after
+  // erase_content().
   static Expected<std::shared_ptr<CaptureFile>> load_file(std::shared_ptr<WritableFile> file,
-                                                          const std::vector<CaptureAppend>& appends,
+                                                          const std::vector<CaptureWrite>& writes,
                                                           const std::string& boot_id);
 
   Expected<> read_bytes(std::uint64_t offset, MutableBytes output);
   Expected<> write_bytes(std::uint64_t offset, Bytes bytes);
+  // As write_bytes(), for captured bytes. It also keeps them for take_patches().
+  Expected<> write_patch(std::uint64_t offset, Bytes bytes, std::uint64_t patch_number);
+  // Those since the last call. Empty if they were too many, so that they need a sync().
+  std::optional<std::vector<CaptureWrite>> take_patches();
   Expected<> resize(std::uint64_t size);
   // Call it after the write of the bytes that `header` counts.
   Expected<> write_header(const CaptureHeader& header);
@@ -113,7 +123,7 @@ class CaptureFile {
   Expected<> erase_content();
 
   [[nodiscard]] CaptureHeader get_header() const;
-  // A full disk has refused the bytes that load_file() took from `appends`. Reads get them from
+  // A full disk has refused the bytes that load_file() took from `writes`. Reads get them from
   // memory, and each write or sync tries again.
   [[nodiscard]] bool needs_journal() const;
   // These are constant, as of load_file().
@@ -128,13 +138,16 @@ class CaptureFile {
     bool is_superseded = false;
     CaptureHeader header;
     bool is_erased = false;
+    std::uint64_t synced_patch_count = 0;
 
-    HAUL_FIELDS(sequence, synced_size, boot_id, is_superseded, header, is_erased)
+    HAUL_FIELDS(sequence, synced_size, boot_id, is_superseded, header, is_erased,
+                synced_patch_count)
   };
 
   Expected<> write_slot();
   Expected<> write_recovered_bytes();
-  Expected<> recover_bytes(const std::vector<CaptureAppend>& appends, std::uint64_t file_size);
+  Expected<> recover_bytes(const std::vector<CaptureWrite>& writes, std::uint64_t file_size);
+  void recover_patches(const std::vector<CaptureWrite>& writes);
 
   std::shared_ptr<WritableFile> file_;
   std::shared_ptr<SpoolFileSystem> unsynced_spool_;  // Until the directory entry is durable.
@@ -147,6 +160,7 @@ class CaptureFile {
   std::mutex sync_mutex_;
   mutable std::mutex slot_mutex_;
   Slot slot_;
+  std::optional<std::vector<CaptureWrite>> patches_{std::in_place};  // Under `slot_mutex_`.
 };
 
 }  // namespace haul::agent

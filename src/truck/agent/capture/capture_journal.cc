@@ -10,33 +10,34 @@ namespace {
 constexpr std::string_view kJournalName = "journal";
 constexpr std::size_t kJournalSize = 512 * kKibibyte;
 constexpr std::size_t kBlockSize = 4 * kKibibyte;
-// A second copy of more bytes would cost more than the sync of their capture.
-constexpr std::size_t kMaxAppendSize = 24 * kKibibyte;
 constexpr std::size_t kMaxFrameDataSize = kJournalSize / 4;
 
 struct JournalFrame {
-  std::vector<CaptureAppend> appends;
+  std::vector<CaptureWrite> writes;
 
-  HAUL_FIELDS(appends)
+  HAUL_FIELDS(writes)
 };
 
 std::string get_journal_path() { return std::string(kCaptureDirectory).append(kJournalName); }
 
-// By offset. Frames of an earlier pass are harmless, since their captures were synced.
-Expected<std::vector<CaptureAppend>> read_appends(CaptureFileSystem& captures) {
-  std::vector<CaptureAppend> appends;
+// The appends by offset, then the patches by number. Frames of an earlier pass are harmless, since
+// their captures were synced.
+Expected<std::vector<CaptureWrite>> read_writes(CaptureFileSystem& captures) {
+  std::vector<CaptureWrite> writes;
   const auto file = captures.open_file(get_journal_path(), /*creates_file=*/false);
-  if (!file && file.error().cause == ErrorCause::kNotFound) return appends;
+  if (!file && file.error().cause == ErrorCause::kNotFound) return writes;
   HAUL_TRY(file);
   Buffer bytes(kJournalSize);
   HAUL_TRY((*file)->read(0, bytes));
   for (std::size_t offset = 0; offset < bytes.size(); offset += kBlockSize) {
     const std::optional<Bytes> payload = decode_frame(Bytes(bytes).subspan(offset));
     if (auto frame = payload ? decode_tagged<JournalFrame>(*payload) : std::nullopt)
-      std::ranges::move(frame->appends, std::back_inserter(appends));
+      std::ranges::move(frame->writes, std::back_inserter(writes));
   }
-  std::ranges::stable_sort(appends, {}, &CaptureAppend::offset);
-  return appends;
+  std::ranges::stable_sort(writes, {}, [](const CaptureWrite& write) {
+    return std::pair(write.patch_number, write.offset);
+  });
+  return writes;
 }
 
 }  // namespace
@@ -49,15 +50,15 @@ Expected<std::vector<std::shared_ptr<CaptureFile>>> CaptureJournal::load_capture
   const auto entries = spool.list_directory(directory);
   if (!entries && entries.error().cause == ErrorCause::kNotFound) return files;
   HAUL_TRY(entries);
-  const auto appends = read_appends(captures);
-  HAUL_TRY(appends);
+  const auto writes = read_writes(captures);
+  HAUL_TRY(writes);
   for (const auto& [base_name, is_directory] : *entries) {
     const std::string path = directory + base_name;
     if (is_directory || path.size() != make_capture_path(0).size() ||
         base_name.find_first_not_of("0123456789abcdef") != std::string::npos)
       continue;
     const auto file = captures.open_file(path, /*creates_file=*/false).and_then([&](auto opened) {
-      return CaptureFile::load_file(std::move(opened), *appends, boot_id);
+      return CaptureFile::load_file(std::move(opened), *writes, boot_id);
     });
     if (!file) {
       spdlog::error("skipping the capture {:?}: {}", path, file.error().message);
@@ -84,16 +85,19 @@ std::vector<bool> CaptureJournal::sync_captures(SpoolFileSystem& spool, CaptureF
   for (std::size_t index = 0; index < syncs.size(); ++index) {
     const CaptureSync& sync = syncs[index];
     const std::uint64_t size = sync.size - sync.append_offset.value_or(0);
-    if (!sync.append_offset || size > kMaxAppendSize || data_size + size > kMaxFrameDataSize)
+    std::optional<std::vector<CaptureWrite>> writes = sync.file->take_patches();
+    if (!sync.append_offset || !writes || size > kMaxJournaledSize) continue;
+    CaptureWrite& append = writes->emplace_back(
+        CaptureWrite{sync.id, *sync.append_offset, Buffer(size), sync.modification_time_ns});
+    const std::size_t new_data_size = data_size + compute_journaled_size(*writes);
+    if (new_data_size > kMaxFrameDataSize || !sync.file->read_bytes(append.offset, append.bytes))
       continue;
-    CaptureAppend append{sync.id, *sync.append_offset, Buffer(size), sync.modification_time_ns};
-    if (!sync.file->read_bytes(append.offset, append.bytes)) continue;
-    data_size += size;
-    frame.appends.push_back(std::move(append));
+    data_size = new_data_size;
+    std::ranges::move(*writes, std::back_inserter(frame.writes));
     results[index] = true;
   }
   const bool is_written =
-      !frame.appends.empty() && file_ && write_frame(encode_frame(encode_tagged(frame)));
+      !frame.writes.empty() && file_ && write_frame(encode_frame(encode_tagged(frame)));
   for (std::size_t index = 0; index < syncs.size(); ++index) {
     if (results[index] && is_written) {
       unsynced_captures_.insert(syncs[index].file);

@@ -1,5 +1,5 @@
-// Makes the appends to all captures durable with one write of a block. A sync of a growing file
-// costs about five times as much, for each log. See journal/flash-wear.md.
+// Makes the appends and patches of all captures durable with one write of a block. A sync of a
+// growing file costs about five times as much, for each log. See journal/flash-wear.md.
 #pragma once
 
 #include <set>
@@ -12,7 +12,8 @@ namespace haul::agent {
 struct CaptureSync {
   std::shared_ptr<CaptureFile> file;
   std::uint64_t id = 0;
-  // Set if the header and the bytes before this offset are durable, and only an append followed.
+  // Set if the header and the bytes before this offset are durable, and only appends and patches
+  // followed.
   std::optional<std::uint64_t> append_offset;
   std::uint64_t size = 0;
   std::int64_t modification_time_ns = 0;

@@ -14,8 +14,6 @@ namespace {
 
 // Each sync of appends writes one block, and delays their upload; see journal/flash-wear.md.
 constexpr Duration kSyncInterval = 900ms;
-// Such a sync costs several blocks, and no upload waits for it.
-constexpr Duration kUpdatedLogSyncInterval = 2s;
 constexpr Duration kCleanupRetryInterval = 10s;
 
 // Whether `header` differs from `old_header` only by further bytes, or further updates.
@@ -181,10 +179,7 @@ void CaptureTable::sync_captures() {
   };
   if (generations_.empty()) return remove_directory();
   const auto get_sync_time = [&, append_time = next_sync_time_](const Generation& generation) {
-    if (!needs_sync(generation)) return kNever;
-    if (is_urgent(generation)) return TimePoint{};
-    return generation.get_header().is_updated ? generation.sync_time + kUpdatedLogSyncInterval
-                                              : append_time;
+    return !needs_sync(generation) ? kNever : is_urgent(generation) ? TimePoint{} : append_time;
   };
   const TimePoint time = std::ranges::min(generations_ | std::views::transform(get_sync_time));
   if (context_.now < time) return schedule_update(time);
@@ -192,23 +187,21 @@ void CaptureTable::sync_captures() {
   std::vector<std::pair<Generation*, GenerationState>> snapshots;
   for (Generation& generation : generations_) {
     if (context_.now < get_sync_time(generation)) continue;
-    generation.sync_time = context_.now;
     const CaptureHeader& header = generation.get_header();
     const bool is_appended = generation.published_header && generation.is_durable &&
                              is_append(*generation.published_header, header);
-    if (!is_urgent(generation) && !header.is_updated)
-      next_sync_time_ = context_.now + kSyncInterval;
+    if (!is_urgent(generation)) next_sync_time_ = context_.now + kSyncInterval;
     snapshots.emplace_back(&generation, GenerationState{header, generation.state.capture});
     // The upload makes uncaptured bytes durable.
     if (!generation.state.capture ||
-        (is_appended && !header.is_updated && header.captured_size == generation.durable_size)) {
+        (is_appended && header.patch_count == generation.published_header->patch_count &&
+         header.captured_size == generation.durable_size)) {
       snapshots.back().second.capture.reset();
       continue;
     }
-    syncs.push_back(
-        {generation.state.capture, header.id,
-         is_appended && !header.is_updated ? std::optional(generation.durable_size) : std::nullopt,
-         header.captured_size, header.stat.modification_time_ns});
+    syncs.push_back({generation.state.capture, header.id,
+                     is_appended ? std::optional(generation.durable_size) : std::nullopt,
+                     header.captured_size, header.stat.modification_time_ns});
   }
   is_syncing_ = true;
   jobs_.submit_job(

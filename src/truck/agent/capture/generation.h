@@ -40,7 +40,6 @@ struct Generation {
   TimePoint read_time;  // The start of the last job that has ended.
   TimePoint poll_time;  // The start of the last poll.
   TimePoint next_poll_time;
-  TimePoint sync_time;            // The start of the last one.
   Duration intact_system_time{};  // The source had its bytes until then, or later.
   // When the table learned of the last change of the source's version, content and path.
   TimePoint version_time;

@@ -114,9 +114,9 @@ Expected<> LogReader::patch_bytes(std::uint64_t offset, Bytes bytes) {
     state_.is_overwritten = may_end;
   if (state_.is_overwritten) return make_truncation_error();
   begin_update();
-  ++header_.patch_count;
-  return state_.capture->write_bytes(offset + first_index,
-                                     bytes.subspan(first_index, end_index - first_index));
+  return state_.capture->write_patch(offset + first_index,
+                                     bytes.subspan(first_index, end_index - first_index),
+                                     ++header_.patch_count);
 }
 
 // A program that erases or reuses a file leaves hardly a byte of its first block, and one that
