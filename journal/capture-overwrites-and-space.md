@@ -69,6 +69,10 @@ at each poll for a minute after its last modification, since a mapping moves the
 
 At first that applied only to logs with a known update, so the first one through a mapping was never found.
 
+The minute assumed a writeback, which tmpfs never does and `vm.dirty_expire_centisecs` may postpone. The comparisons now end only after `sync_file_range()` has cleaned the
+log's pages, which writes nothing that the kernel would not, and commits no journal. On tmpfs, ramfs and overlayfs they never end, within the budget of 4 MiB/s and 2%.
+An overlay does not tell whether it is based on tmpfs.
+
 A drain trusted the last poll unless a notification was pending, and so missed up to 500 ms of writes through a mapping. One more poll would still miss an
 update, and an append beyond 8 MiB of written zeros. A drain now requests a reread: one search of all preallocated zeros, and one pass outside the budgets,
 in the same jobs of 2 MiB. It therefore takes at least the time to read each followed log and its capture.
@@ -85,9 +89,12 @@ With `-O1` on a loaded machine; one log of 50 MB a day on ext4 for 150 s, as in 
 | Appends | 780, 789 | 0.6 to 0.7% |
 | Appends to 100 MiB, so the scan never rests | 777, 777 | 0.7 to 0.8% |
 | A header update with each append, synced every 900 ms | 3,149 | 0.9% |
-| The same, every 2 s, since no upload waits for it | 1,592 | 0.7% |
+| The same, every 2 s, since no upload waits for it | 1,592, 1,585 | 0.7 to 0.9% |
+| **The same, with the patches in the journal, every 900 ms** | 796 | 0.8% |
 
-The last stays above 1 GB because a patch needs a sync of the capture itself. The journal would have to replay patches in order; that is not built.
+A sync of the capture commits the file system's journal, since the capture has grown. A patch is now an entry of the frame that has the appends, with the number that `patch_count`
+gave it. Each sync of a capture stores the count that it covers, and a start after a reboot applies the later patches in order, after the appends. So frames of an earlier pass stay harmless.
+A patch drops the pending ones that it covers, and more than 24 KiB in one interval sync the capture as before. The interval of 2 s is gone, so updates are durable as soon as appends.
 
 With an append every 20 ms for 40 s, which empties the bucket, the first update of a log of 1, 8 and 32 MiB reached the capture after 0.05, 0.59 and 2.6 s.
 The next four took at most 0.11 s each. Without the copy into `NAME.overwritten`, 33 of 200 agent seeds fail.

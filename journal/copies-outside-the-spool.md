@@ -38,11 +38,41 @@ A tie continues no log. Inside the spool the file is uploaded under its own name
 | Require a minimum of captured bytes | A banner has any length |
 | Upload ambiguous outside files under a derived name | They may belong to a program whose files must not leave the truck |
 
+## Generations that the agent never read
+
+A second rotation during a stop leaves a copy that starts with no captured byte. The same search now also takes the copies that are dated after the generation's last write,
+and not after the first write of its successor. It runs when a generation ends, and at a start if the log was empty and has been modified, or has moved out of the spool.
+
+Such a copy must be in the directory of the generation's own copy, or in the `olddir` that logrotate's configuration gives the log. A log that was empty has no own copy,
+so the paths and the date alone decide.
+
+Each becomes a capture without bytes, which has the copy's size and hash, as a log without space has. Its own search then finds the file by that hash, so it needs no
+other code to be read, resumed or ended. Two things had seemed necessary, and are not:
+
+- **A record of the covered copies.** The generation that searches is that record: the new captures are durable before its header changes, and it never searches again afterwards.
+  Their ids derive from the copy, so a search that a crash repeats adds nothing.
+- **A rank among the log's versions.** The name is `engine.TIME.log`, as `haul log` makes it, which already has the log's rule and matches its requests.
+
+| Option | Why not |
+|---|---|
+| Search before any log is opened, and keep the log's name and order | Delays every capture at each start by a walk of up to 100,000 entries |
+| The log's name with an unknown order | Built first. A restart renamed the upload to `engine.log.ID.deleted` |
+| Take all copies since the birth of each new log | A first installation would upload old archives, and each new log would cost a search |
+
+## A log that the agent cannot see
+
+An unfollowed log in the spool is visible, and was only missing among the competitors. Before a copy in another directory of the spool continues a log, the spool is now
+searched for files of the log's base name, up to 100,000 entries.
+
+The other case cannot be removed. Take two trucks with equal spools and captures, and a file `old/engine.log.1` beside the spool with equal bytes, owner and dates. On the first, a script has copied it
+from the followed log. On the second, it has copied it from a log that the agent cannot list, and discarded the followed one. Linux records no origin of a copy, and a stopped
+agent sees no event, so every system call answers alike on both. Any design therefore uploads the file on both trucks or on neither: it leaks on the second, or loses readable lines on the first.
+The second needs a hidden log with the same base name, the same first bytes and a directory that fits no other log; the first needs only a private configuration. A hidden log
+in `/etc/logrotate.d` is a competitor, so the two trucks then differ. A mark in the log would pass into its copies, but the agent must not write to a log.
+
 ## What remains
 
 The gap record stays in every case, since the log may have had lines after its copy.
 
 - A copy that the agent cannot find, read or decode: no reader can search every destination and format that a script may choose.
-- [The copy of a generation of which the agent has read no byte](bugs/copy_of_unread_generation_is_lost.md).
-- A log that the agent cannot see is no competitor: one outside the tree and the configuration, or an unfollowed one that shares an `olddir` inside the spool.
-  Its copy passes if it has the same base name and all captured bytes.
+- The copies of a log that had no generation at the stop, or that has regrown with all captured bytes. Nothing starts a search for them.

@@ -23,7 +23,7 @@ Only the last was built; the figures of the others are calculated.
 
 Every 900 ms the agent writes the new bytes of all captures as one frame into `.haul-captures/journal`, syncs that file, and only then offers the bytes
 to their uploads. The first append after a pause is synced at once. When its 512 KiB are used, the captures are synced and the journal starts again.
-A start replays it. More than 24 KiB of one log, and every change other than an append, sync the capture directly.
+A start replays it. More than 24 KiB of one log, and every change other than an append or a [patch](capture-overwrites-and-space.md#measurements), sync the capture directly.
 
 The record is written once, with `relies_on_capture`: the capture then stands for the hash state, so `models/growing.m` applies unchanged. An update in
 place durably moves the generation's change time before the first byte changes, and that ends the id.

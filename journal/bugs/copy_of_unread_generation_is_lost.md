@@ -1,4 +1,4 @@
-# The copy of a generation that the agent never read is not uploaded (open)
+# The copy of a generation that the agent never read is not uploaded
 
 **Found by.** Independent test of the agent.
 
@@ -8,7 +8,8 @@ copy stayed there, with a gap record. So did those of a log that was empty at th
 **Cause.** [The search](../copies-outside-the-spool.md) only continues a generation whose captured bytes the copy starts with. A log that was empty matches
 its own truncated file, so no search starts at all.
 
-**Why it stays open.** It is not inherent: an `olddir` in logrotate's configuration identifies the log. Without captured bytes, the agent would also need a
-durable record of the copies that it has covered, lest it upload them at each start, and a rank for a generation that it finds after a later one. That was not built.
+Two rotations by renaming lost the second file too, also without a gap record.
 
-**Test.** `tests/known_issues/agent/copy_of_unread_generation_is_lost.py`.
+**Fix.** Each such copy [becomes a generation of its own](../copies-outside-the-spool.md#generations-that-the-agent-never-read), under a dated name.
+
+**Tests.** `UnreadCopyTest`, and `test_generation_that_was_rotated_out_of_the_spool_unread_is_saved` with logrotate. They replace the known-issue script, which passed unchanged.
