@@ -135,20 +135,24 @@ bool CaptureTable::offer_file(const std::string& path, const QueuedFile& file,
 void CaptureTable::release_source(Generation& generation, bool is_superseded) {
   const GenerationState& state = generation.state;
   const CaptureHeader& header = state.header;
+  // The truncation may have preceded a rotation that the same read has found.
+  const bool may_hold_log =
+      !state.is_overwritten && !header.has_unknown_order &&
+      (!generation.published_header || generation.published_header->path == header.name);
   SourceCandidate candidate{
       .path = header.path,
       .stat = state.version.stat,
       .file = std::exchange(generation.state.released_file, nullptr),
       .observation_time = context_.now,
       .modification_time = context_.now,
-      .log_name = state.is_in_spool ? header.path : header.name,
+      .log_name = state.is_in_spool && !may_hold_log ? header.path : header.name,
       .creation_time_ns = std::max(generation.intact_system_time.count(), header.creation_time_ns)};
   candidate.start_time_ns = candidate.creation_time_ns;
   candidate.follows_overwrite = state.is_overwritten;
   // What has replaced a log outside the spool is saved, but not as a version of that log.
   candidate.is_superseded = is_superseded || (state.is_overwritten && !state.is_in_spool);
   next_match_time_ = {};
-  if (state.is_in_spool && (header.path != header.name || !has_room())) {
+  if (state.is_in_spool && ((header.path != header.name && !may_hold_log) || !has_room())) {
     observer_->request_observation(header.path);
   } else if (header.has_outside_copy) {
     return;

@@ -74,6 +74,18 @@ TEST_F(LogUpdateTest, ShreddingOfARotatedLogKeepsItsCapture) {
   EXPECT_TRUE(list_complete_versions("engine.log") == std::vector{content_});
 }
 
+TEST_F(LogUpdateTest, LogThatIsTruncatedAndRotatedBetweenTwoReadsIsCaptured) {
+  start_agent();
+  append_line("first generation");
+  const FileDescriptor writer(::open(path_.c_str(), O_WRONLY | O_APPEND | O_CLOEXEC));
+  spool_.write_file("engine.log", "second");
+  rename(path_, get_path(1));
+  run_agent(1s);
+  const std::filesystem::directory_iterator captures(spool_.directory / kCaptureDirectory);
+  // The journal, and one capture for each generation.
+  EXPECT_EQ(std::distance(begin(captures), end(captures)), 3);
+}
+
 TEST_F(LogUpdateTest, ShreddingUnderTheNameOfTheLogAddsOneVersion) {
   start_agent();
   append_line(content_);
