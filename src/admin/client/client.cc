@@ -1,12 +1,12 @@
 #include "admin/client/client.h"
 
 #include <absl/strings/escaping.h>
-#include <curl/curl.h>
 
 #include <algorithm>
 #include <nlohmann/json.hpp>
 
 #include "admin/client/json_fields.h"
+#include "os/curl/easy_handle.h"
 #include "server/api/responses.h"
 
 namespace haul::admin {
@@ -61,47 +61,42 @@ class Client::Connection {
  public:
   Connection(std::string address, tls::CredentialsPtr credentials)
       : address_(std::move(address)), credentials_(std::move(credentials)) {
-    set_option(CURLOPT_PROXY, "");
-    set_option(CURLOPT_NOSIGNAL, 1L);
-    set_option(CURLOPT_CONNECTTIMEOUT, kConnectTimeoutSeconds);
-    set_option(CURLOPT_LOW_SPEED_LIMIT, 1L);
-    set_option(CURLOPT_LOW_SPEED_TIME, kSilenceTimeoutSeconds);
-    set_option(CURLOPT_BUFFERSIZE, static_cast<long>(512 * kKibibyte));
-    set_option(CURLOPT_ERRORBUFFER, error_text_.data());
-    set_option(CURLOPT_WRITEFUNCTION, append_response);
-    set_option(CURLOPT_WRITEDATA, this);
+    handle_.set_option(CURLOPT_PROXY, "");
+    handle_.set_option(CURLOPT_CONNECTTIMEOUT, kConnectTimeoutSeconds);
+    handle_.set_option(CURLOPT_LOW_SPEED_LIMIT, 1L);
+    handle_.set_option(CURLOPT_LOW_SPEED_TIME, kSilenceTimeoutSeconds);
+    handle_.set_option(CURLOPT_BUFFERSIZE, static_cast<long>(512 * kKibibyte));
+    handle_.set_option(CURLOPT_WRITEFUNCTION, append_response);
+    handle_.set_option(CURLOPT_WRITEDATA, this);
     // configure_tls() replaces libcurl's verification with the fleet's: the CA and the role.
-    set_option(CURLOPT_SSL_VERIFYPEER, 0L);
-    set_option(CURLOPT_SSL_VERIFYHOST, 0L);
-    set_option(CURLOPT_CAINFO, nullptr);
-    set_option(CURLOPT_CAPATH, nullptr);
-    set_option(CURLOPT_SSL_CTX_FUNCTION, configure_tls);
-    set_option(CURLOPT_SSL_CTX_DATA, this);
+    handle_.set_option(CURLOPT_SSL_VERIFYPEER, 0L);
+    handle_.set_option(CURLOPT_SSL_VERIFYHOST, 0L);
+    handle_.set_option(CURLOPT_CAINFO, nullptr);
+    handle_.set_option(CURLOPT_CAPATH, nullptr);
+    handle_.set_option(CURLOPT_SSL_CTX_FUNCTION, configure_tls);
+    handle_.set_option(CURLOPT_SSL_CTX_DATA, this);
   }
 
   void set_user(const std::string& user) {
-    headers_.reset(user.empty() ? nullptr
-                                : curl_slist_append(
-                                      nullptr, fmt::format("{}: {}", kUserHeader, user).c_str()));
-    set_option(CURLOPT_HTTPHEADER, headers_.get());
+    const std::string header = fmt::format("{}: {}", kUserHeader, user);
+    handle_.set_headers({&header, user.empty() ? 0U : 1U});
   }
 
   // With `range`, such as "0-99", also returns the start of a response that ends early.
   Expected<std::string> send_request(const char* method, std::string_view path,
                                      const QueryParameters& parameters, const char* range,
                                      const std::string& body = "") {
-    set_option(
+    handle_.set_option(
         CURLOPT_URL,
         fmt::format("https://{}{}?{}", address_, path, server::format_query(parameters)).c_str());
-    set_option(CURLOPT_POSTFIELDSIZE, static_cast<long>(body.size()));
-    set_option(CURLOPT_POSTFIELDS, body.data());
-    if (body.empty()) set_option(CURLOPT_HTTPGET, 1L);
-    set_option(CURLOPT_CUSTOMREQUEST, method);
-    set_option(CURLOPT_RANGE, range);
+    handle_.set_option(CURLOPT_POSTFIELDSIZE, static_cast<long>(body.size()));
+    handle_.set_option(CURLOPT_POSTFIELDS, body.data());
+    if (body.empty()) handle_.set_option(CURLOPT_HTTPGET, 1L);
+    handle_.set_option(CURLOPT_CUSTOMREQUEST, method);
+    handle_.set_option(CURLOPT_RANGE, range);
     response_.clear();
     const CURLcode code = curl_easy_perform(handle_.get());
-    long status = 0;
-    curl_easy_getinfo(handle_.get(), CURLINFO_RESPONSE_CODE, &status);
+    const long status = handle_.get_status();
     const bool has_result = range == nullptr ? status == kHttpOk && code == CURLE_OK
                                              : status == kHttpPartialContent && !response_.empty();
     if (has_result) return std::move(response_);
@@ -110,11 +105,6 @@ class Client::Connection {
   }
 
  private:
-  template <typename Value>
-  void set_option(CURLoption option, Value value) {
-    HAUL_CHECK(curl_easy_setopt(handle_.get(), option, value) == CURLE_OK);
-  }
-
   static CURLcode configure_tls(CURL* /*handle*/, void* context, void* connection) {
     static_cast<Connection*>(connection)
         ->credentials_->configure_ssl_context(*static_cast<ssl_ctx_st*>(context),
@@ -125,17 +115,14 @@ class Client::Connection {
   static std::size_t append_response(char* data, std::size_t /*one*/, std::size_t size,
                                      void* connection) {
     auto& self = *static_cast<Connection*>(connection);
-    curl_off_t total_size = 0;
-    curl_easy_getinfo(self.handle_.get(), CURLINFO_CONTENT_LENGTH_DOWNLOAD_T, &total_size);
     if (self.response_.size() + size > kMaxResponseSize) return 0;
-    self.response_.reserve(std::clamp<curl_off_t>(total_size, 0, kMaxResponseSize));
+    self.response_.reserve(std::min(self.handle_.get_announced_size(), kMaxResponseSize));
     self.response_.append(data, size);
     return size;
   }
 
   [[nodiscard]] tl::unexpected<Error> describe_failure(CURLcode code) const {
-    const std::string_view detail =
-        error_text_[0] == 0 ? curl_easy_strerror(code) : error_text_.data();
+    const std::string_view detail = handle_.describe_error(code);
     if (code == CURLE_PEER_FAILED_VERIFICATION) {
       return make_error(ErrorCause::kPermissionDenied,
                         "{} has no valid server certificate from a CA in ca.pem ({})", address_,
@@ -152,11 +139,8 @@ class Client::Connection {
 
   std::string address_;
   tls::CredentialsPtr credentials_;
-  std::array<char, CURL_ERROR_SIZE> error_text_{};
   std::string response_;
-  std::unique_ptr<curl_slist, decltype(&curl_slist_free_all)> headers_{nullptr,
-                                                                       curl_slist_free_all};
-  std::unique_ptr<CURL, decltype(&curl_easy_cleanup)> handle_{curl_easy_init(), curl_easy_cleanup};
+  curl::EasyHandle handle_;
 };
 
 Expected<tls::CredentialsPtr> load_credentials(const std::filesystem::path& directory) {

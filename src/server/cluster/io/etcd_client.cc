@@ -4,11 +4,11 @@
 #include <absl/strings/escaping.h>
 #include <absl/strings/match.h>
 #include <absl/strings/strip.h>
-#include <curl/curl.h>
 
 #include <nlohmann/json.hpp>
 
 #include "base/file.h"
+#include "os/curl/easy_handle.h"
 
 namespace haul::cluster_runtime {
 namespace {
@@ -86,19 +86,15 @@ Expected<std::string> read_password(const std::string& path) {
 class EtcdClient::Connection {
  public:
   explicit Connection(EtcdConfig config) : config_(std::move(config)) {
-    HAUL_CHECK(handle_ && !config_.endpoints.empty());
+    HAUL_CHECK(!config_.endpoints.empty());
     for (std::string& endpoint : config_.endpoints) {
       while (endpoint.ends_with('/')) endpoint.pop_back();
     }
-    set_option(CURLOPT_NOSIGNAL, 1L);
-    set_option(CURLOPT_PROTOCOLS_STR, "http,https");
-    set_option(CURLOPT_PROXY, "");
-    set_option(CURLOPT_CONNECTTIMEOUT_MS, kConnectTimeoutMilliseconds);
-    set_option(CURLOPT_TIMEOUT_MS, kRequestTimeoutMilliseconds);
-    set_option(CURLOPT_WRITEFUNCTION, append_response);
-    set_path_option(CURLOPT_CAINFO, config_.authority_file);
-    // Its default has the system's CAs.
-    if (!config_.authority_file.empty()) set_option(CURLOPT_CAPATH, nullptr);
+    handle_.set_option(CURLOPT_PROXY, "");
+    handle_.set_option(CURLOPT_CONNECTTIMEOUT_MS, kConnectTimeoutMilliseconds);
+    handle_.set_option(CURLOPT_TIMEOUT_MS, kRequestTimeoutMilliseconds);
+    handle_.set_option(CURLOPT_WRITEFUNCTION, append_response);
+    handle_.set_authority_file(config_.authority_file);
     set_path_option(CURLOPT_SSLCERT, config_.certificate_file);
     set_path_option(CURLOPT_SSLKEY, config_.key_file);
   }
@@ -131,13 +127,8 @@ class EtcdClient::Connection {
   }
 
  private:
-  template <typename Value>
-  void set_option(CURLoption option, Value value) {
-    curl_easy_setopt(handle_.get(), option, value);
-  }
-
   void set_path_option(CURLoption option, const std::string& path) {
-    if (!path.empty()) set_option(option, path.c_str());
+    if (!path.empty()) handle_.set_option(option, path.c_str());
   }
 
   // Authenticates only when refused, so it works before and after `etcdctl auth enable`, and when a
@@ -146,8 +137,8 @@ class EtcdClient::Connection {
                                            const std::string& body) {
     Expected<std::string> response = post_body(endpoint, path, body);
     if (response || response.error().cause != ErrorCause::kPermissionDenied) return response;
-    const bool had_token = headers_ != nullptr;
-    headers_.reset();
+    const bool had_token = handle_.has_headers();
+    handle_.set_headers({});
     if (had_token) return post_authenticated(endpoint, path, body);
     if (config_.user.empty()) return response;
     const Expected<std::string> password = read_password(config_.password_file);
@@ -157,30 +148,26 @@ class EtcdClient::Connection {
     HAUL_TRY(response);
     const std::string header =
         "Authorization: " + Json::parse(*response).at("token").get<std::string>();
-    headers_.reset(curl_slist_append(nullptr, header.c_str()));
+    handle_.set_headers({&header, 1});
     return post_body(endpoint, path, body);
   }
 
   Expected<std::string> post_body(const std::string& endpoint, std::string_view path,
                                   const std::string& body) {
     std::string response;
-    set_option(CURLOPT_URL, fmt::format("{}/v3/{}", endpoint, path).c_str());
-    set_option(CURLOPT_HTTPHEADER, headers_.get());
-    set_option(CURLOPT_POSTFIELDS, body.c_str());
-    set_option(CURLOPT_WRITEDATA, &response);
+    handle_.set_option(CURLOPT_URL, fmt::format("{}/v3/{}", endpoint, path).c_str());
+    handle_.set_option(CURLOPT_POSTFIELDS, body.c_str());
+    handle_.set_option(CURLOPT_WRITEDATA, &response);
     const CURLcode result = curl_easy_perform(handle_.get());
     if (result != CURLE_OK)
-      return make_error(ErrorCause::kUnavailable, "{}", curl_easy_strerror(result));
-    long status = 0;
-    curl_easy_getinfo(handle_.get(), CURLINFO_RESPONSE_CODE, &status);
+      return make_error(ErrorCause::kUnavailable, "{}", handle_.describe_error(result));
+    const long status = handle_.get_status();
     if (status == 200) return response;
     return make_unexpected(classify_failure(status, response));
   }
 
   EtcdConfig config_;
-  std::unique_ptr<CURL, decltype(&curl_easy_cleanup)> handle_{curl_easy_init(), curl_easy_cleanup};
-  std::unique_ptr<curl_slist, decltype(&curl_slist_free_all)> headers_{nullptr,
-                                                                       curl_slist_free_all};
+  curl::EasyHandle handle_;
   std::size_t endpoint_index_ = 0;
 };
 

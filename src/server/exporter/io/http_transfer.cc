@@ -24,58 +24,41 @@ int limit_unsent_bytes(void* /*data*/, curl_socket_t socket, curlsocktype /*purp
 HttpTransfer::HttpTransfer(HttpRequest request, Buffer response_body,
                            std::function<void(std::uint64_t)> send_observer)
     : request_(std::move(request)),
-      handle_(curl_easy_init()),
       send_observer_(std::move(send_observer)),
       response_{.body = std::move(response_body)} {
-  HAUL_CHECK(handle_ != nullptr);
-  for (const std::string& header : request_.headers) {
-    headers_ = curl_slist_append(headers_, header.c_str());
-  }
-  curl_easy_setopt(handle_, CURLOPT_URL, request_.url.c_str());
-  curl_easy_setopt(handle_, CURLOPT_PROTOCOLS_STR, "http,https");
+  handle_.set_headers(request_.headers);
+  handle_.set_option(CURLOPT_URL, request_.url.c_str());
   // HTTP/2 would put all transfers on one TCP connection.
-  curl_easy_setopt(handle_, CURLOPT_HTTP_VERSION, CURL_HTTP_VERSION_1_1);
-  curl_easy_setopt(handle_, CURLOPT_CUSTOMREQUEST, request_.method.c_str());
-  curl_easy_setopt(handle_, CURLOPT_HTTPHEADER, headers_);
-  curl_easy_setopt(handle_, CURLOPT_NOSIGNAL, 1L);
-  curl_easy_setopt(handle_, CURLOPT_SOCKOPTFUNCTION, limit_unsent_bytes);
-  curl_easy_setopt(handle_, CURLOPT_CONNECTTIMEOUT, kConnectTimeoutSeconds);
-  curl_easy_setopt(handle_, CURLOPT_TIMEOUT_MS,
-                   static_cast<long>(request_.timeout.value_or(0s) / 1ms));
-  curl_easy_setopt(handle_, CURLOPT_LOW_SPEED_LIMIT, kMinBytesPerSecond);
-  curl_easy_setopt(handle_, CURLOPT_LOW_SPEED_TIME, static_cast<long>(request_.stall_timeout / 1s));
-  curl_easy_setopt(handle_, CURLOPT_WRITEFUNCTION, receive_body);
-  curl_easy_setopt(handle_, CURLOPT_WRITEDATA, this);
-  curl_easy_setopt(handle_, CURLOPT_ERRORBUFFER, error_text_.data());
+  handle_.set_option(CURLOPT_HTTP_VERSION, CURL_HTTP_VERSION_1_1);
+  handle_.set_option(CURLOPT_CUSTOMREQUEST, request_.method.c_str());
+  handle_.set_option(CURLOPT_SOCKOPTFUNCTION, limit_unsent_bytes);
+  handle_.set_option(CURLOPT_CONNECTTIMEOUT, kConnectTimeoutSeconds);
+  handle_.set_option(CURLOPT_TIMEOUT_MS, static_cast<long>(request_.timeout.value_or(0s) / 1ms));
+  handle_.set_option(CURLOPT_LOW_SPEED_LIMIT, kMinBytesPerSecond);
+  handle_.set_option(CURLOPT_LOW_SPEED_TIME, static_cast<long>(request_.stall_timeout / 1s));
+  handle_.set_option(CURLOPT_WRITEFUNCTION, receive_body);
+  handle_.set_option(CURLOPT_WRITEDATA, this);
   if (request_.expected_response_size > kReceiveBufferSize) {
-    curl_easy_setopt(handle_, CURLOPT_BUFFERSIZE, kReceiveBufferSize);
+    handle_.set_option(CURLOPT_BUFFERSIZE, kReceiveBufferSize);
   }
-  if (!request_.ca_file.empty()) {
-    curl_easy_setopt(handle_, CURLOPT_CAINFO, request_.ca_file.c_str());
-    curl_easy_setopt(handle_, CURLOPT_CAPATH, nullptr);  // Its default has the system's CAs.
-  }
-  if (request_.method == "HEAD") curl_easy_setopt(handle_, CURLOPT_NOBODY, 1L);
+  handle_.set_authority_file(request_.ca_file);
+  if (request_.method == "HEAD") handle_.set_option(CURLOPT_NOBODY, 1L);
   if (request_.method == "PUT" || request_.method == "POST") set_body_options();
   if (const std::optional<RequestSigner>& signer = request_.signer) {
-    curl_easy_setopt(handle_, CURLOPT_AWS_SIGV4, ("aws:amz:" + signer->region + ":s3").c_str());
-    curl_easy_setopt(handle_, CURLOPT_USERNAME, signer->access_key_id.c_str());
-    curl_easy_setopt(handle_, CURLOPT_PASSWORD, signer->secret_access_key.c_str());
+    handle_.set_option(CURLOPT_AWS_SIGV4, ("aws:amz:" + signer->region + ":s3").c_str());
+    handle_.set_option(CURLOPT_USERNAME, signer->access_key_id.c_str());
+    handle_.set_option(CURLOPT_PASSWORD, signer->secret_access_key.c_str());
   }
-}
-
-HttpTransfer::~HttpTransfer() {
-  curl_easy_cleanup(handle_);
-  curl_slist_free_all(headers_);
 }
 
 // CURLOPT_UPLOAD would wait a round trip for "100 Continue" even before a small body.
 void HttpTransfer::set_body_options() {
-  curl_easy_setopt(handle_, CURLOPT_POST, 1L);
-  curl_easy_setopt(handle_, CURLOPT_POSTFIELDSIZE_LARGE, static_cast<curl_off_t>(unsent_size_));
-  curl_easy_setopt(handle_, CURLOPT_READFUNCTION, read_body);
-  curl_easy_setopt(handle_, CURLOPT_READDATA, this);
-  curl_easy_setopt(handle_, CURLOPT_SEEKFUNCTION, rewind_body);
-  curl_easy_setopt(handle_, CURLOPT_SEEKDATA, this);
+  handle_.set_option(CURLOPT_POST, 1L);
+  handle_.set_option(CURLOPT_POSTFIELDSIZE_LARGE, static_cast<curl_off_t>(unsent_size_));
+  handle_.set_option(CURLOPT_READFUNCTION, read_body);
+  handle_.set_option(CURLOPT_READDATA, this);
+  handle_.set_option(CURLOPT_SEEKFUNCTION, rewind_body);
+  handle_.set_option(CURLOPT_SEEKDATA, this);
 }
 
 std::size_t HttpTransfer::read_body(char* output, std::size_t /*element_size*/,
@@ -109,9 +92,7 @@ int HttpTransfer::rewind_body(HttpTransfer* transfer, curl_off_t offset, int ori
 std::size_t HttpTransfer::receive_body(char* data, std::size_t /*element_size*/, std::size_t size,
                                        HttpTransfer* transfer) {
   Buffer& body = transfer->response_.body;
-  curl_off_t announced_size = 0;
-  curl_easy_getinfo(transfer->handle_, CURLINFO_CONTENT_LENGTH_DOWNLOAD_T, &announced_size);
-  const auto reserved_size = static_cast<std::size_t>(std::max<curl_off_t>(announced_size, 0));
+  const std::size_t reserved_size = transfer->handle_.get_announced_size();
   if (std::max(reserved_size, body.size() + size) >
       transfer->request_.expected_response_size + kMaxUnexpectedResponseSize) {
     return 0;
@@ -124,7 +105,7 @@ std::size_t HttpTransfer::receive_body(char* data, std::size_t /*element_size*/,
 }
 
 Expected<HttpResponse> HttpTransfer::take_response(CURLcode code) {
-  curl_easy_getinfo(handle_, CURLINFO_RESPONSE_CODE, &response_.status);
+  response_.status = handle_.get_status();
   if (code != CURLE_OK && !(request_.needs_only_status && response_.status >= 200)) {
     if (code == CURLE_WRITE_ERROR) {
       return make_error(ErrorCause::kUnavailable, "the HTTP {} response exceeds {} bytes",
@@ -133,11 +114,11 @@ Expected<HttpResponse> HttpTransfer::take_response(CURLcode code) {
     }
     return make_error(
         code == CURLE_OPERATION_TIMEDOUT ? ErrorCause::kTimeout : ErrorCause::kUnavailable, "{}{}",
-        error_text_[0] != '\0' ? error_text_.data() : curl_easy_strerror(code),
+        handle_.describe_error(code),
         code == CURLE_PEER_FAILED_VERIFICATION ? "; check the URL's host and `ca_file`" : "");
   }
   curl_header* header = nullptr;
-  while ((header = curl_easy_nextheader(handle_, CURLH_HEADER, -1, header)) != nullptr) {
+  while ((header = curl_easy_nextheader(handle_.get(), CURLH_HEADER, -1, header)) != nullptr) {
     response_.headers[absl::AsciiStrToLower(header->name)] = header->value;
   }
   return std::move(response_);

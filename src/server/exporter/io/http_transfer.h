@@ -1,8 +1,7 @@
 // One HTTP request as a libcurl easy handle.
 #pragma once
 
-#include <curl/curl.h>
-
+#include "os/curl/easy_handle.h"
 #include "server/exporter/io/http_client.h"
 
 namespace haul::exporter {
@@ -13,11 +12,8 @@ class HttpTransfer {
   // request's body that remains unsent.
   HttpTransfer(HttpRequest request, Buffer response_body,
                std::function<void(std::uint64_t)> send_observer);
-  HttpTransfer(const HttpTransfer&) = delete;
-  HttpTransfer& operator=(const HttpTransfer&) = delete;
-  ~HttpTransfer();
 
-  [[nodiscard]] CURL* get_handle() const { return handle_; }
+  [[nodiscard]] CURL* get_handle() const { return handle_.get(); }
   // `code` is the result with which libcurl has ended the transfer.
   Expected<HttpResponse> take_response(CURLcode code);
 
@@ -30,14 +26,12 @@ class HttpTransfer {
                                   HttpTransfer* transfer);
 
   HttpRequest request_;
-  CURL* handle_;
-  curl_slist* headers_ = nullptr;
   std::size_t chunk_index_ = 0;  // With `chunk_offset_`, the next byte of the request's body.
   std::size_t chunk_offset_ = 0;
   std::uint64_t unsent_size_ = request_.get_body_size();
   std::function<void(std::uint64_t)> send_observer_;
   HttpResponse response_;
-  std::array<char, CURL_ERROR_SIZE> error_text_{};
+  curl::EasyHandle handle_;
 };
 
 }  // namespace haul::exporter
