@@ -80,6 +80,8 @@ TEST_F(LogUpdateTest, LogThatIsTruncatedAndRotatedBetweenTwoReadsIsCaptured) {
   const FileDescriptor writer(::open(path_.c_str(), O_WRONLY | O_APPEND | O_CLOEXEC));
   spool_.write_file("engine.log", "second");
   rename(path_, get_path(1));
+  // Without the notification of the write, the agent observes the new path first.
+  spool_.captures->read_writes();
   run_agent(1s);
   const std::filesystem::directory_iterator captures(spool_.directory / kCaptureDirectory);
   // The journal, and one capture for each generation.
