@@ -18,9 +18,7 @@ DIRECTORY = REPOSITORY_ROOT / "tests/known_issues"
 SCRIPT_NAMES = sorted(f"{path.parent.name}/{path.stem}" for path in DIRECTORY.glob("*/*.py")
                       if not path.name.startswith("harness"))
 # These depend on a race, the kernel or the machine's speed, so they may pass.
-INTERMITTENT_NAMES = ("clients/linux_receiver_reads_wrong_bytes_after_merge",
-                      "core/damaged_uncommitted_tail_blocks_partial_get",
-                      "overload/slow_trucks_collapse_throughput")
+INTERMITTENT_NAMES = ("overload/slow_trucks_collapse_throughput",)
 
 
 class BugShown(Exception):
@@ -32,8 +30,6 @@ def make_case(name):
                                reason="known issue")]
     if name.startswith("overload/"):
         marks.append(pytest.mark.exclusive)
-    if name.startswith("clients/linux_"):
-        marks.append(pytest.mark.kernel_mptcp)
     return pytest.param(name, marks=marks)
 
 

@@ -16,4 +16,4 @@ and `ReadErrorTest.CommittedPrefixIsNeverShorterWhileItsLastCopyIsUnreadable`.
 its acknowledgement, would: that is a second round trip and sync for every commit, and a new protocol.
 Storing that a replica never acknowledged a size does not help: in this case all have restarted before they learn it.
 
-**Test.** `tests/known_issues/core/damaged_uncommitted_tail_blocks_partial_get.py`.
+**Test.** `test_damaged_uncommitted_tail_leaves_the_prefix_readable`.

@@ -28,4 +28,4 @@ refuses, and loses nothing.
 
 **Test.** `test_step_of_a_confirmed_truck_clock_expires_no_server` and
 `TruckClockTest.StepExpiresNoCertificateAfterAServerHasAgreedWithTheClock`. The rest:
-`tests/known_issues/fleet/fast_truck_clock_refuses_servers.py`.
+`test_agent_with_a_fast_clock_saves_its_file`.

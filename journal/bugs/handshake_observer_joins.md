@@ -12,4 +12,4 @@ are exported from TLS, but Linux and 0.2.0 peers would refuse them, and every jo
 TLS still keeps the observer from reading or altering content, and the pool replaces the connection. An independent review found
 the argument sound for peers that follow the RFCs.
 
-**Test.** `tests/known_issues/recorded_truck/handshake_observer_joins.py`.
+**Test.** `test_observer_of_the_handshake_cannot_join`.

@@ -58,4 +58,4 @@ It also makes several paths slower than one. With a second path of 20 Mbit/s and
 Sending on one subflow at a time gives up aggregation too. No attempt delivered 3 MB within the 10 s behind
 `merge`. The fix belongs in the kernel, which should compare the lengths first.
 
-**Test.** `tests/known_issues/clients/linux_receiver_reads_wrong_bytes_after_merge.py`. It may pass on another kernel.
+**Test.** `test_linux_reads_a_prefix_behind_merging_middleboxes`. It may pass on another kernel.

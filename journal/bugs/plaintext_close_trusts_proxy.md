@@ -12,6 +12,6 @@ fallback would fail every plain TCP peer. `haul pipe --listen` is safe in anothe
 everything, and resets otherwise. A library application gets the same by closing only after it has read to the end, or by using
 TLS.
 
-**Test.** `tests/known_issues/recorded_truck/plaintext_close_trusts_proxy.py`.
+**Test.** `test_plaintext_close_needs_the_peer_behind_a_proxy`.
 
 An independent review found the argument sound for peers that follow the RFCs.

@@ -10,6 +10,6 @@
 A check in the payload would be data to every other TCP peer, and one in an option is stripped. Refusing to fall back would end
 the bug, but breaks the brief's fallback and every plain TCP peer. TLS, the default, has no such exception.
 
-**Test.** `tests/known_issues/recorded_truck/plaintext_delivers_rewrite_after_fallback.py`.
+**Test.** `test_plaintext_detects_a_rewrite_after_a_fallback`.
 
 An independent review found the argument sound for peers that follow the RFCs.

@@ -17,7 +17,7 @@ plaintext stream exists for peers such as Linux. Between two haul hosts, TLS is 
 intact.
 
 **Test.** `FallbackScriptTest.TwoDifferentCopiesWithOneChecksumFailTheStream`; `ConflictingCopyScriptTest`, for both roles with two subflows;
-`tests/known_issues/recorded_truck/plaintext_delivers_swapped_words.py`.
+`test_plaintext_detects_swapped_words`.
 
 `ConflictingCopyScriptTest` supersedes the independent test's script `transport/receiving.py first_copy_is_kept`. That script expects
 the first copy, as RFC 8684 section 3.3.1 recommends. Only an authenticated stream still delivers it; plaintext

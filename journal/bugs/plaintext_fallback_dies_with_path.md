@@ -8,4 +8,4 @@
 
 **Why it stays open.** Resuming on a new connection needs a protocol above TCP, which a standard peer lacks. TLS streams have one.
 
-**Test.** `tests/known_issues/clients/plaintext_fallback_dies_with_path.py`.
+**Test.** `test_plaintext_stream_outlives_its_path_after_a_fallback`.

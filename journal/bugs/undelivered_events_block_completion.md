@@ -28,4 +28,4 @@ were examined, and the second was built.
 
 It was removed. A higher limit must wait until no server runs, or can return to, 0.2.0.
 
-**Test.** `tests/known_issues/recorded_server/undelivered_events_block_completion.py`.
+**Test.** `test_failing_webhook_stops_no_upload`.
