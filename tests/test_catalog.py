@@ -1,5 +1,6 @@
 """Records that have left the index for catalog segments in the archive."""
 
+import hashlib
 import json
 import os
 import shutil
@@ -8,11 +9,13 @@ import subprocess
 import pytest
 
 from harness import wait_until
-from harness.agents import save_through_agent
+from harness.agents import Agent, save_through_agent
 from harness.export_checks import check_downloads, export_files, make_config, write_files
 from harness.export_targets import DirectoryTarget, WebhookReceiver
 from harness.ingest_tier import IngestTier, list_uploads, read_status
+from harness.releases import get_previous_binary
 from harness.s3_stub import S3Stub, make_error
+from harness.uploads import Route
 from test_archive import remove_file, run_get
 from test_archive_identity import start_on_empty_disks, use_other_hosts, wait_for_archive_check
 
@@ -364,3 +367,48 @@ def test_a_cursor_misses_nothing_while_servers_are_down_in_turn(testbed):
         server.start()
         wait_for_archive_check(tier)
         assert list_names(server, *arguments) == []
+
+
+@pytest.mark.parametrize("is_previous_agent", [False, True])
+def test_restored_agent_keeps_a_cataloged_version_while_the_archive_is_down(
+        testbed, is_previous_agent):
+    agent_binary = get_previous_binary() if is_previous_agent else testbed.binary
+    stub, tier = start_tier(testbed, 3)
+    route = Route(testbed, tier.servers[0], ["--network", "udp", "--server", tier.addresses[0]])
+    agent = Agent(route, 'link.lo.rate_limit = "1MB"')
+
+    def start_agent(*arguments):
+        server_binary, testbed.binary = testbed.binary, agent_binary
+        process = agent.start(*arguments)
+        testbed.binary = server_binary
+        return process
+
+    path = agent.add_file("clip", 20 << 20)
+    inode_path = testbed.make_path("inode")
+    os.link(path, inode_path)
+    start_agent()
+    wait_until(lambda: any(entry["committed_offset"] for entry in agent.list_versions()),
+               "a commit")
+    assert agent.process.stop() == 0
+    backup = shutil.copytree(agent.state_directory, testbed.make_path("backup"),
+                             ignore=shutil.ignore_patterns("*.sock"))
+    agent.config_path.write_text("")
+    assert start_agent("--once").wait() == 0
+    wait_for_segments(tier, stub, 1)
+
+    fail_requests(stub)
+    tier.kill()
+    tier.start()
+    shutil.rmtree(agent.state_directory)
+    backup.rename(agent.state_directory)
+    os.truncate(inode_path, 19 << 20)
+    os.utime(inode_path, (START_SECONDS, START_SECONDS))
+    hashes = [agent.hashes["clip"], hashlib.sha256(inode_path.read_bytes()).hexdigest()]
+    inode_path.rename(path)
+    agent.add_file("new", 1000)
+    assert start_agent("--once").wait() == 0, agent.process.describe()
+    agent.wait_for_log("needs a new upload id")
+    stub.intercept_request = lambda request: None
+    wait_for_archive_check(tier)
+    assert agent.list_complete_hashes() == sorted([*hashes, agent.hashes["new"]])
+    assert tier.servers[0].fetch_sha256("clip") == hashes[1]

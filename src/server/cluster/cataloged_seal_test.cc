@@ -1,44 +1,116 @@
+// Upload ids of agents beside records that have left the index. See models/reused_id.m.
 #include <memory>
+#include <vector>
 
-#include <gtest/gtest-spi.h>
 #include <gtest/gtest.h>
 
 #include "server/cluster/testing/test_cluster.h"
 
-namespace haul::cluster {
+namespace haul::cluster::testing {
 namespace {
 
-// As an agent with restored state does: the upload id of a cataloged version, with other bytes.
-bool completes_other_content(bool is_archive_down) {
-  const auto archive = std::make_shared<testing::TestArchiveContent>();
-  testing::TestCluster cluster({.archive = archive});
-  const testing::TestFile saved = testing::make_test_file("clip", 1000);
-  const storage::Attempt attempt{cluster.take_ordinal()};
-  archive->cataloged_version = {
-      saved.key,
-      {.latest_attempt = attempt, .seal = saved.seal, .completions = {{attempt, 1, true}}}};
-  for (std::size_t index = 0; index < cluster.get_server_count(); ++index) {
-    EXPECT_TRUE(cluster.merge_state(index, storage::make_root_key(saved.key.truck),
-                                    {.catalog_root = storage::CatalogRoot{1, attempt.ordinal}}));
+using ingest::IdOrigin;
+using upload::Ordinal;
+
+class CatalogedSealTest : public ::testing::Test {
+ protected:
+  CatalogedSealTest() {
+    archive_->cataloged_version = {
+        saved_.key,
+        {.latest_attempt = attempt_, .seal = saved_.seal, .completions = {{attempt_, 1, true}}}};
+    other_.key = saved_.key;
+    store_root(1);
+    cluster_.run_for(10s);
+    archive_->is_down = true;
   }
-  cluster.run_for(10s);
-  archive->is_down = is_archive_down;
-  EXPECT_TRUE(cluster.upload_file(0, testing::make_test_file("new", 1000)).is_completed);
-  testing::TestFile other = testing::make_test_file("other", 900);
-  other.key = saved.key;
-  return cluster.upload_file(0, other).is_completed;
+
+  void store_root(std::uint64_t number) {
+    storage::CatalogRoot root{number};
+    root.add_ordinals(attempt_.ordinal, std::vector{attempt_.ordinal});
+    merge_everywhere(storage::make_root_key(saved_.key.truck), {.catalog_root = root});
+  }
+
+  void merge_everywhere(const VersionKey& key, const UploadState& state) {
+    for (std::size_t index = 0; index < cluster_.get_server_count(); ++index)
+      EXPECT_TRUE(cluster_.merge_state(index, key, state));
+  }
+
+  // As an agent does, which sends the Seal only if Opened has no other one.
+  WriterLog upload_prefix(const TestFile& file, std::uint64_t size, IdOrigin origin,
+                          Ordinal ordinal = {}) {
+    const ingest::WriterId writer = cluster_.send_request(
+        0, ingest::OpenRequest{.key = file.key,
+                               .ordinal = ordinal.is_assigned() ? ordinal : cluster_.take_ordinal(),
+                               .expected_size = file.seal.size,
+                               .checks_order = true,
+                               .id_origin = origin});
+    const WriterLog& log = cluster_.get_log(writer);
+    cluster_.run_until([&] { return log.opened || log.failure; });
+    if (log.opened && !log.opened->seal) {
+      cluster_.append_range(writer, file, log.opened->resume_offset, size);
+      cluster_.run_for(1s);
+    }
+    cluster_.get_node(0).handle_request({writer, ingest::CloseRequest{}});
+    return log;
+  }
+  WriterLog upload_file(const TestFile& file, IdOrigin origin, Ordinal ordinal = {}) {
+    return upload_prefix(file, file.seal.size, origin, ordinal);
+  }
+  static bool has_failed(const WriterLog& log, ErrorCause cause) {
+    return !log.opened && log.failure && log.failure->error.cause == cause;
+  }
+
+  const std::shared_ptr<TestArchiveContent> archive_ = std::make_shared<TestArchiveContent>();
+  TestCluster cluster_{{.archive = archive_}};
+  const Ordinal overtaken_ordinal_ = cluster_.take_ordinal();
+  const storage::Attempt attempt_{cluster_.take_ordinal()};
+  const TestFile saved_ = make_test_file("clip", 1000);
+  const TestFile new_ = make_test_file("new", 1000);
+  TestFile other_ = make_test_file("other", 900);  // With the key of `saved_`.
+};
+
+TEST_F(CatalogedSealTest, AStoredIdShowsItsCatalogedSeal) {
+  archive_->is_down = false;
+  const WriterLog log = upload_file(other_, IdOrigin::kStored);
+  ASSERT_TRUE(log.opened);
+  EXPECT_EQ(log.opened->seal, saved_.seal);
+  EXPECT_FALSE(cluster_.upload_file(0, other_).is_completed);
 }
 
-TEST(CatalogedSealTest, AnUploadIdKeepsItsSeal) {
-  EXPECT_FALSE(completes_other_content(/*is_archive_down=*/false));
+TEST_F(CatalogedSealTest, WithoutTheArchiveAnUnknownStoredIdIsReplaced) {
+  EXPECT_TRUE(has_failed(upload_file(other_, IdOrigin::kStored), ErrorCause::kContentMismatch));
+  EXPECT_TRUE(has_failed(upload_file(new_, IdOrigin::kStored, overtaken_ordinal_),
+                         ErrorCause::kContentMismatch));
 }
 
-// See journal/bugs/reused_id_replaces_cataloged_seal.md.
-TEST(CatalogedSealTest, KnownToFailWhileTheArchiveIsDown) {
-  EXPECT_NONFATAL_FAILURE(EXPECT_FALSE(completes_other_content(/*is_archive_down=*/true)),
-                          "completes_other_content");
+TEST_F(CatalogedSealTest, AFileThatMayBeSavedKeepsItsId) {
+  EXPECT_TRUE(has_failed(upload_file(saved_, IdOrigin::kStored, attempt_.ordinal),
+                         ErrorCause::kUnavailable));
+}
+
+TEST_F(CatalogedSealTest, AStaleRecordIsNoProof) {
+  store_root(2);
+  merge_everywhere(saved_.key,
+                   {.latest_attempt = {cluster_.take_ordinal()}, .unsealed_root_number = 1});
+  EXPECT_TRUE(has_failed(upload_file(other_, IdOrigin::kStored), ErrorCause::kUnavailable));
+}
+
+TEST_F(CatalogedSealTest, ANewIdNeedsNoLookupAndResumesAfterARestart) {
+  ASSERT_EQ(upload_prefix(new_, 500, IdOrigin::kNew).committed_offset, 500U);
+  const WriterLog log = upload_file(new_, IdOrigin::kStored);
+  ASSERT_TRUE(log.is_completed);
+  EXPECT_EQ(log.opened->committed_offset, 500U);
+}
+
+TEST_F(CatalogedSealTest, AReplicaThatMissedTheCommitReplacesNoId) {
+  cluster_.isolate_servers({1});
+  ASSERT_EQ(upload_prefix(new_, 500, IdOrigin::kNew).committed_offset, 500U);
+  cluster_.isolate_servers({2});
+  WriterLog log = upload_file(new_, IdOrigin::kStored);
+  if (has_failed(log, ErrorCause::kUnavailable)) log = upload_file(new_, IdOrigin::kStored);
+  ASSERT_TRUE(log.is_completed);
+  EXPECT_EQ(log.opened->committed_offset, 500U);
 }
 
 }  // namespace
-
-}  // namespace haul::cluster
+}  // namespace haul::cluster::testing

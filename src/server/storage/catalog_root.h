@@ -4,6 +4,7 @@
 
 #include <cstdint>
 #include <optional>
+#include <span>
 #include <string>
 #include <vector>
 
@@ -30,6 +31,17 @@ struct TimeIndex {
   auto operator<=>(const TimeIndex&) const = default;
 };
 
+// Of ordinals without their steps. Both ends are included.
+struct CounterRange {
+  std::uint64_t first = 0;
+  std::uint64_t last = 0;
+
+  HAUL_FIELDS(first, last)
+  auto operator<=>(const CounterRange&) const = default;
+};
+
+inline constexpr std::size_t kMaxCounterGapCount = 16;
+
 // Each root includes the states of its predecessor, so the highest one remains.
 struct CatalogRoot {
   std::uint64_t number = 0;
@@ -39,9 +51,15 @@ struct CatalogRoot {
   // Of the oldest entry whose name is to be forgotten, when the root was written.
   std::optional<std::int64_t> removal_age_ms;
   TimeIndex times;
+  // The highest ranges below highest_ordinal in which the segments have no completion; ascending.
+  std::vector<CounterRange> counter_gaps;
+
+  // Updates highest_ordinal and counter_gaps. No element of `completions` exceeds `highest`.
+  void add_ordinals(upload::Ordinal highest, std::span<const upload::Ordinal> completions);
+  [[nodiscard]] bool may_have_completion(upload::Ordinal ordinal) const;
 
   HAUL_FIELDS(number, highest_ordinal, highest_removed_ordinal, version_count, removal_age_ms,
-              times)
+              times, counter_gaps)
   auto operator<=>(const CatalogRoot&) const = default;
 };
 

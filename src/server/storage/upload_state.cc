@@ -291,6 +291,8 @@ UploadState merge_states(const UploadState& left, const UploadState& right) {
         std::max(merged.modification_time_ns, state->modification_time_ns);
   }
   merged.catalog_root = std::max(left.catalog_root, right.catalog_root);
+  if (!merged.seal)
+    merged.unsealed_root_number = std::max(left.unsealed_root_number, right.unsealed_root_number);
   normalize_completions(merged.completions);
   keep_archived_times(merged, left, right);
   keep_saved_modification_time(merged, left, right);

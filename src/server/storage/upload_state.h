@@ -209,6 +209,9 @@ struct UploadState {
   std::optional<CatalogRoot> catalog_root;  // Only under a key from make_root_key().
   // The value of get_highest_end_ns() if the other fields do not imply it, and otherwise 0.
   std::int64_t superseded_end_ns = 0;
+  // The segments of the truck's root with this number have no Seal of the version. 0 once `seal` is
+  // set. See models/reused_id.m.
+  std::uint64_t unsealed_root_number = 0;
 
   [[nodiscard]] bool is_covered(const Attempt& attempt) const { return attempt <= removed_attempt; }
   // A replica acknowledges nothing further for `attempt`, whose truck must start another.
@@ -234,6 +237,10 @@ struct UploadState {
   [[nodiscard]] bool is_endangered(const ExportRecord& object, const Attempt& attempt) const {
     return removal_intent.prepared.ballot > 0 && object.attempt <= removal_intent.attempt &&
            attempt > removal_intent.attempt;
+  }
+  // Only a lookup can tell whether the segments of `root` have a Seal that this state lacks.
+  [[nodiscard]] bool may_lack_cataloged_seal(const CatalogRoot& root) const {
+    return !seal && unsealed_root_number < root.number;
   }
   // Some completion is uncovered; completions.back() is then the latest.
   [[nodiscard]] bool is_complete() const {
@@ -279,7 +286,7 @@ struct UploadState {
               reserved_ordinal, archived_attempt, purged_attempt, manifest, fenced_attempt,
               last_append, saved_modification_time_ns, former_holders, recording_start_ns,
               removal_intent, declared_labels, notified_removal, policy, is_start_estimated,
-              catalog_root, superseded_end_ns)
+              catalog_root, superseded_end_ns, unsealed_root_number)
   bool operator==(const UploadState&) const = default;
 };
 

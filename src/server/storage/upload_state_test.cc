@@ -15,6 +15,7 @@ UploadState draw_state(RandomSource& random) {
   state.fenced_attempt = draw_attempt();
   state.recording_start_ns = random.draw_u32() % 3;
   state.superseded_end_ns = random.draw_u32() % 3;
+  state.unsealed_root_number = random.draw_u32() % 3;
   if (random.draw_bool(0.2)) state.expected_sha256 = Sha256Digest{};
   const auto draw_order = [&] {
     return RemovalOrder{random.draw_below(3), static_cast<RemovalVerdict>(random.draw_below(5)),

@@ -42,20 +42,22 @@ void Opening::attach_connection(Connection& connection, const Upload& upload) {
     if (!seal) return;
     return connection.queue_message(SealUpload{handle_, *seal, description.modification_time_ns});
   }
-  connection.queue_message(Open{.handle = handle_,
-                                .name = description.name,
-                                .upload_id = description.upload_id,
-                                .ordinal = upload.ordinal,
-                                .should_reserve = !description.supplies_ordinal,
-                                .priority = upload.rank.priority,
-                                .expected_size = upload.get_size(),
-                                .modification_time_ns = description.modification_time_ns,
-                                .known_committed_offset = upload.committed_offset,
-                                .seal = upload.get_sendable_seal(),
-                                .sends_unchecked_data = !is_content_addressed_ && !may_have_prefix_,
-                                .checks_order = upload.needs_order_check(),
-                                .recording_start_ns = description.recording_start_ns,
-                                .labels = description.labels});
+  connection.queue_message(
+      Open{.handle = handle_,
+           .name = description.name,
+           .upload_id = description.upload_id,
+           .ordinal = upload.ordinal,
+           .should_reserve = !description.supplies_ordinal,
+           .priority = upload.rank.priority,
+           .expected_size = upload.get_size(),
+           .modification_time_ns = description.modification_time_ns,
+           .known_committed_offset = upload.committed_offset,
+           .seal = upload.get_sendable_seal(),
+           .sends_unchecked_data = !is_content_addressed_ && !may_have_prefix_,
+           .checks_order = upload.needs_order_check(),
+           .recording_start_ns = description.recording_start_ns,
+           .labels = description.labels,
+           .has_derived_id = is_content_addressed_ && upload.needs_order_check()});
 }
 
 void Opening::update_connections(TimePoint now, const ConnectionPool& pool, const Upload& upload) {

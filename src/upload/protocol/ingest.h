@@ -30,6 +30,13 @@ struct ReserveRequest {
 };
 
 // Several writers of one version may overlap. The request may wait for admission.
+// What an Open shows about the earlier use of its upload id. See models/reused_id.m.
+enum class IdOrigin : std::uint8_t {
+  kOwn = 0,     // It is derived from the content, or no other process can have sealed it.
+  kNew = 1,     // It is random, and this is its first Open.
+  kStored = 2,  // It may come from an agent's restored state, and be sealed with other bytes.
+};
+
 struct OpenRequest {
   upload::VersionKey key;   // The name is not empty, and the upload id not all zeros.
   upload::Ordinal ordinal;  // Assigned.
@@ -45,6 +52,7 @@ struct OpenRequest {
   bool checks_order = false;
   std::int64_t recording_start_ns = 0;  // 0 if unknown.
   upload::Labels labels;
+  IdOrigin id_origin = IdOrigin::kOwn;
 };
 
 // A writer's appends are one content. They may precede OpenedReply if they start at offset 0. If

@@ -11,6 +11,13 @@ auto make_append_sink(ServerUpload::Requests& requests) {
   };
 }
 
+// Only an agent stores ids, and it checks the order until it has accepted an Opened.
+ingest::IdOrigin find_id_origin(const Open& open) {
+  if (open.sends_unchecked_data) return ingest::IdOrigin::kNew;
+  return open.checks_order && !open.has_derived_id ? ingest::IdOrigin::kStored
+                                                   : ingest::IdOrigin::kOwn;
+}
+
 }  // namespace
 
 Expected<> ServerUpload::handle_open(const std::string& truck, const Open& open,
@@ -31,7 +38,8 @@ Expected<> ServerUpload::handle_open(const std::string& truck, const Open& open,
                             .known_committed_offset = open.known_committed_offset,
                             .checks_order = open.checks_order,
                             .recording_start_ns = open.recording_start_ns,
-                            .labels = open.labels});
+                            .labels = open.labels,
+                            .id_origin = find_id_origin(open)});
     is_reserving_ = open.should_reserve && !open.ordinal.is_assigned();
     if (is_reserving_)
       requests.emplace_back(ingest::ReserveRequest{truck, open.name, 0, open.upload_id});

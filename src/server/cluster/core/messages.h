@@ -12,6 +12,7 @@
 #include "server/cluster/core/server_health.h"
 #include "server/cluster/map/placement.h"
 #include "server/storage/copy.h"
+#include "upload/protocol/ingest.h"
 
 namespace haul::cluster {
 
@@ -80,9 +81,10 @@ struct WriteOpening {
   std::int64_t recording_start_ns = 0;
   upload::Labels labels;
   bool is_urgent = false;
+  ingest::IdOrigin id_origin = ingest::IdOrigin::kOwn;
 
   HAUL_FIELDS(key, ordinal, expected_size, expected_sha256, modification_time_ns, checks_order,
-              recording_start_ns, labels, is_urgent)
+              recording_start_ns, labels, is_urgent, id_origin)
 };
 
 struct WriteSeal {
@@ -135,9 +137,13 @@ struct WriteStatus {
   std::uint64_t outranking_epoch = 0;  // For `checks_order`.
   bool awaits_quorum = false;   // Its object check waits for other replicas, not for the archive.
   bool is_only_fenced = false;  // In kRemoved: no tombstone covers the attempt.
+  // With a refusal: it is current, has no record, and cannot look the stored id up in the segments,
+  // which have no completion of this attempt.
+  bool is_id_unknown = false;
   HAUL_FIELDS(request_number, sent_offset, standing, phase, held_size, accepted_size, released_size,
               required_size, prefix_digest, hash_state, seal, removal_count, is_repairing, refusal,
-              appended_state, is_unrepairable, outranking_epoch, awaits_quorum, is_only_fenced)
+              appended_state, is_unrepairable, outranking_epoch, awaits_quorum, is_only_fenced,
+              is_id_unknown)
 };
 
 // The replica has read back this much of its copy. Until it has read all, it completes no attempt

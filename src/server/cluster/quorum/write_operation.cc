@@ -43,12 +43,12 @@ WriteOperation::WriteOperation(Context& context, WriteResources& resources,
       resources_(resources),
       writer_id_(writer_id),
       known_committed_offset_(request.known_committed_offset),
-      stream_{
-          .channel = select_channel(request),
-          .opening = {std::move(request.key), request.ordinal, request.expected_size,
-                      request.expected_sha256, request.modification_time_ns, request.checks_order,
-                      request.recording_start_ns, std::move(request.labels), request.priority > 0},
-          .window = AppendWindow(resources.retained_bytes)},
+      stream_{.channel = select_channel(request),
+              .opening = {std::move(request.key), request.ordinal, request.expected_size,
+                          request.expected_sha256, request.modification_time_ns,
+                          request.checks_order, request.recording_start_ns,
+                          std::move(request.labels), request.priority > 0, request.id_origin},
+              .window = AppendWindow(resources.retained_bytes)},
       progress_time_(context.now) {}
 
 void WriteOperation::append_data(const ingest::AppendRequest& request) {
@@ -192,6 +192,11 @@ void WriteOperation::apply_statuses() {
   if (std::optional<Error> error = context_.find_suspension()) {
     return fail_writer(std::move(*error), /*should_reopen=*/true);
   }
+  if (phase_ == Phase::kOpening && quorum_.needs_new_id()) {
+    return fail_version(
+        ErrorCause::kContentMismatch,
+        "needs a new upload id, since the archive cannot show that its id is unused");
+  }
   std::optional<Error> error;
   if (quorum_.count_statuses([](const WriteStatus& status) {
         return status.refusal.has_value();
@@ -293,6 +298,8 @@ void WriteOperation::report_open(const WriteStatus* commit) {
   }
   phase_ = Phase::kAppending;
   stream_.needs_hash_state = false;
+  if (stream_.opening.id_origin == ingest::IdOrigin::kStored)
+    stream_.opening.id_origin = ingest::IdOrigin::kOwn;
   progress_time_ = context_.now;
   resources_.reply_sink({writer_id_, reply});
 }
@@ -381,7 +388,8 @@ void WriteOperation::handle_timeout() {
   fail_writer(context_.make_unavailable_error(describe_followers()), /*should_reopen=*/true);
 }
 
-// Only an agent can take another epoch, and it counts no steps.
+// Only an agent can take another epoch, and it counts no steps. The Opened that asks for it must
+// not admit an id that a replica may yet refuse.
 bool WriteOperation::needs_new_epoch() const {
   const upload::Ordinal ordinal = stream_.opening.ordinal;
   const auto is_silent = [this](const WriteFollower& follower) {
@@ -389,6 +397,8 @@ bool WriteOperation::needs_new_epoch() const {
   };
   return quorum_.count_statuses(
              [](const WriteStatus& status) { return status.standing.needs_new_epoch; }) == 1 &&
+         quorum_.count_statuses(
+             [](const WriteStatus& status) { return status.standing.may_commit; }) > 0 &&
          ordinal.get_epoch() > 0 && ordinal.value % (1U << upload::Ordinal::kStepBits) == 0 &&
          std::ranges::count_if(followers_, is_silent) == 1 && count_working_followers() == 1;
 }

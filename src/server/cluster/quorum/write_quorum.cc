@@ -55,6 +55,16 @@ bool WriteQuorum::is_forked() const {
   return has_difference;
 }
 
+bool WriteQuorum::needs_new_id() const {
+  const std::size_t unknown_count =
+      count_statuses([](const WriteStatus& status) { return status.is_id_unknown; });
+  const std::size_t empty_count = count_statuses([](const WriteStatus& status) {
+    return status.standing.is_current && status.required_size == 0 && !status.seal;
+  });
+  const std::size_t quorum_size = get_quorum_size(replica_count_);
+  return empty_count < quorum_size && unknown_count + empty_count >= quorum_size;
+}
+
 std::uint64_t WriteQuorum::get_released_size() const {
   std::uint64_t size = 0;
   visit_pairs([&](const WriteStatus& left, const WriteStatus& right) {

@@ -45,6 +45,8 @@ class WriteQuorum {
   [[nodiscard]] bool can_restore_commit() const;
   // Two replicas hold different bytes of the same length.
   [[nodiscard]] bool is_forked() const;
+  // Too few replicas admit the upload id, and two current ones show that a new id loses no commit.
+  [[nodiscard]] bool needs_new_id() const;
   // The prefix that a quorum has taken out of memory.
   [[nodiscard]] std::uint64_t get_released_size() const;
   // The prefix that a quorum has read back, or no longer needs to. With `is_opening`, the writer

@@ -1,10 +1,11 @@
 #include "server/cluster/replica/replica_writer.h"
 
-#include "server/cluster/quorum/sync_operation.h"
-#include "server/cluster/replica/highest_ordinal.h"
+#include <functional>
 
 #include "base/prefetch.h"
 #include "server/cluster/quorum/segment_reads.h"
+#include "server/cluster/quorum/sync_operation.h"
+#include "server/cluster/replica/highest_ordinal.h"
 #include "server/storage/upload_table.h"
 #include "upload/protocol/recording.h"
 
@@ -113,6 +114,7 @@ ReplicaWriter::ReplicaWriter(Services& services, ServerId entry_server, Operatio
                          opening.recording_start_ns, opening.modification_time_ns),
                      .declared_labels = declare_labels(opening)},
       checks_order_(opening.checks_order),
+      id_origin_(opening.id_origin),
       purpose_(opening.is_urgent ? storage::WriterPurpose::kUrgentUpload
                                  : storage::WriterPurpose::kUpload),
 
@@ -134,39 +136,63 @@ void ReplicaWriter::fail_opening(const Error& error) {
   refuse_writes(error);
 }
 
-// Without the segments the truck only sends its bytes again, unless a tombstone covers the attempt.
+bool ReplicaWriter::needs_id_check(const storage::CatalogRoot& root) const {
+  return id_origin_ == ingest::IdOrigin::kStored && record_.state.may_lack_cataloged_seal(root);
+}
+
 bool ReplicaWriter::check_catalog() {
   if (catalog_check_ != Step::kIdle) return catalog_check_ == Step::kSucceeded;
-  const std::optional<storage::AgedRoot> root = context_.store.find_catalog_root(get_key().truck);
-  const upload::Ordinal ordinal = attempt_state_.latest_attempt.ordinal;
-  if (!root) return true;
-  // An absent record has the ordinal 0. Restored agent state may reuse any upload id, with other
-  // bytes.
-  if (std::min(ordinal, record_.state.get_lowest_ordinal()) > root->root.highest_ordinal)
-    return true;
+  const std::optional<storage::AgedRoot> aged_root =
+      context_.store.find_catalog_root(get_key().truck);
+  if (!aged_root) return true;
+  const storage::CatalogRoot& root = aged_root->root;
+  if (attempt_state_.latest_attempt.ordinal > root.highest_ordinal) {
+    if (id_origin_ == ingest::IdOrigin::kNew) {
+      attempt_state_.unsealed_root_number = root.number;
+      return true;
+    }
+    // An absent record has the ordinal 0.
+    if (record_.state.get_lowest_ordinal() > root.highest_ordinal && !needs_id_check(root))
+      return true;
+  }
   catalog_check_ = Step::kRunning;
-  const auto end_check = [this](const Expected<>& result) {
-    catalog_check_ = result ? Step::kSucceeded : Step::kFailed;
-    result ? handle_record(UploadRecord(record_)) : fail_opening(result.error());
-  };
-  const auto merge_version = [this, end_check,
-                              may_be_removed = ordinal <= root->root.highest_removed_ordinal](
-                                 const Expected<std::optional<catalog::CatalogedVersion>>& found) {
-    if (!found && may_be_removed) return end_check(make_unexpected(found.error()));
-    const catalog::CatalogedVersion cataloged =
-        found.value_or(std::nullopt).value_or(catalog::CatalogedVersion());
-    if (includes_state(record_.state, cataloged.state)) return end_check({});
-    context_.store.merge_state(
-        get_key(), cataloged.state,
-        bind_callback([this, end_check](const Expected<UploadRecord>& record) {
-          if (record && !includes_state(record_.state, record->state)) record_ = *record;
-          end_check(record.map([](const UploadRecord&) {}));
-        }));
-    context_.store.merge_age(get_key(), storage::get_age_marker(cataloged.state), cataloged.age,
-                             [](const auto&) {});
-  };
-  find_cataloged_version(context_, get_key(), SegmentReader::kUpload, bind_callback(merge_version));
+  find_cataloged_version(
+      context_, get_key(), SegmentReader::kUpload,
+      bind_callback(std::bind_front(&ReplicaWriter::handle_cataloged_version, this, root)));
   return false;
+}
+
+// Without the segments the truck only sends its bytes again, unless a tombstone may cover the
+// attempt, or its id may have another Seal.
+void ReplicaWriter::handle_cataloged_version(
+    const storage::CatalogRoot& root,
+    const Expected<std::optional<catalog::CatalogedVersion>>& found) {
+  const upload::Ordinal ordinal = attempt_state_.latest_attempt.ordinal;
+  if (!found) {
+    const bool may_be_removed = ordinal <= root.highest_removed_ordinal;
+    if (!may_be_removed && !needs_id_check(root)) return end_catalog_check({});
+    // A new id would repeat a file whose completion the agent has missed.
+    status_.is_id_unknown = !may_be_removed && !root.may_have_completion(ordinal) &&
+                            record_.state == UploadState() &&
+                            services_.copies.get_standing(partition_).is_current;
+    return end_catalog_check(make_unexpected(found.error()));
+  }
+  const catalog::CatalogedVersion cataloged = found->value_or(catalog::CatalogedVersion());
+  if (!cataloged.state.seal) attempt_state_.unsealed_root_number = root.number;
+  if (includes_state(record_.state, cataloged.state)) return end_catalog_check({});
+  context_.store.merge_state(get_key(), cataloged.state,
+                             bind_callback([this](const Expected<UploadRecord>& record) {
+                               if (record && !includes_state(record_.state, record->state))
+                                 record_ = *record;
+                               end_catalog_check(record.map([](const UploadRecord&) {}));
+                             }));
+  context_.store.merge_age(get_key(), storage::get_age_marker(cataloged.state), cataloged.age,
+                           [](const auto&) {});
+}
+
+void ReplicaWriter::end_catalog_check(const Expected<>& result) {
+  catalog_check_ = result ? Step::kSucceeded : Step::kFailed;
+  result ? handle_record(UploadRecord(record_)) : fail_opening(result.error());
 }
 
 void ReplicaWriter::handle_record(const UploadRecord& record) {

@@ -3,6 +3,7 @@
 
 #include <list>
 
+#include "server/catalog/segment_query.h"
 #include "server/cluster/replica/repair.h"
 
 namespace haul::cluster {
@@ -45,6 +46,10 @@ class ReplicaWriter : public std::enable_shared_from_this<ReplicaWriter> {
 
   // Returns false while the record waits for what the catalog's segments have of it.
   bool check_catalog();
+  void handle_cataloged_version(const storage::CatalogRoot& root,
+                                const Expected<std::optional<catalog::CatalogedVersion>>& found);
+  void end_catalog_check(const Expected<>& result);
+  [[nodiscard]] bool needs_id_check(const storage::CatalogRoot& root) const;
   void fail_opening(const Error& error);
   void start_attempt();
   void find_outranking_epoch();
@@ -74,6 +79,7 @@ class ReplicaWriter : public std::enable_shared_from_this<ReplicaWriter> {
   const PartitionIndex partition_;
   UploadState attempt_state_;
   const bool checks_order_;
+  const ingest::IdOrigin id_origin_;
   const storage::WriterPurpose purpose_;
 
   Step catalog_check_ = Step::kIdle;

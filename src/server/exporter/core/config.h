@@ -99,10 +99,8 @@ struct ExportConfig {
   std::uint64_t scrub_objects_per_second = 40;            // Manifests included.
   std::uint64_t scrub_bytes_per_second = 20 * kMebibyte;  // Where a check reads the object.
   // The proven age at which an evicted record may leave the index for a catalog segment. A day
-  // bounds the index and every recovery. Off (100 years) because, while the archive is down, an
-  // agent with restored state can then replace a cataloged version's content. Turn it on where
-  // agent state is never restored; see journal/bugs/reused_id_replaces_cataloged_seal.md.
-  Duration catalog_delay = 36'500 * 24h;
+  // bounds the index and every recovery.
+  Duration catalog_delay = 24h;
 
   // Restores the records of all exported uploads from the target at every start. Off because it
   // reads all manifests, which a server without an index does by itself. Turn it on after restoring

@@ -86,15 +86,20 @@ class RootUpdate final : public Operation<storage::CatalogRoot> {
     root_ = {base_->truck, base_->summary, base_->time_ms + Duration(change_.base.age_ns) / 1ms};
     root_.summary.number = select_root_number(context_, base_->summary.number, base_->location);
     std::vector<upload::VersionKey> keys;
+    std::vector<upload::Ordinal> completions;
+    upload::Ordinal highest_ordinal;
     for (const CatalogedVersion& version : change_.versions) {
       keys.push_back(version.key);
       const upload::Ordinal highest = version.state.get_highest_ordinal();
       storage::CatalogRoot& summary = root_.summary;
-      summary.highest_ordinal = std::max(summary.highest_ordinal, highest);
+      highest_ordinal = std::max(highest_ordinal, highest);
+      for (const storage::Completion& completion : version.state.completions)
+        completions.push_back(completion.attempt.ordinal);
       summary.highest_removed_ordinal =
           std::max(summary.highest_removed_ordinal,
                    std::min(highest, version.state.removed_attempt.ordinal));
     }
+    root_.summary.add_ordinals(highest_ordinal, completions);
     locate_segment_entries(
         cache_, base_, std::move(keys),
         bind_success_step([this](const std::vector<std::optional<std::size_t>>& indexes) {
@@ -284,6 +289,7 @@ class RootRepair final : public Operation<storage::CatalogRoot> {
     summary.highest_ordinal = std::max(summary.highest_ordinal, latest.summary.highest_ordinal);
     summary.highest_removed_ordinal =
         std::max(summary.highest_removed_ordinal, latest.summary.highest_removed_ordinal);
+    summary.counter_gaps.clear();
     root_.time_ms = latest.time_ms;
     unchecked_segments_ = latest.segments;
   }

@@ -28,7 +28,8 @@ void CatalogReconciler::handle_change(const storage::UploadRecord& record) {
   if (state == storage::UploadState()) return root_numbers_.set_value(key_hash, 0);
   const bool is_relevant =
       state.catalog_root || (!storage::is_reservation_key(record.key) &&
-                             state.get_lowest_ordinal() <= root->root.highest_ordinal);
+                             (state.get_lowest_ordinal() <= root->root.highest_ordinal ||
+                              state.may_lack_cataloged_seal(root->root)));
   if (!is_relevant || root_numbers_.find_value(key_hash) == root->root.number) return;
   root_numbers_.set_value(key_hash, root->root.number);
   add_change(record.key, state.catalog_root.has_value());

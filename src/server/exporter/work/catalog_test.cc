@@ -105,6 +105,17 @@ TEST_F(CatalogTest, ARecordLeavesOnlyAtItsAgeAndKeepsIt) {
   EXPECT_LT(version.age, 141s);
 }
 
+TEST_F(CatalogTest, EachRootRenewsTheProofThatAnUnfinishedUploadHasNoSeal) {
+  const TestFile file = make_test_file("unfinished", 10);
+  harness_->get_store().merge_state(file.key, {.latest_attempt = file.attempt}, [](const auto&) {});
+  for (std::uint64_t number = 1; number <= 2; ++number) {
+    store_record(std::to_string(number), 1);
+    run_for(10s);
+    ASSERT_GE(get_root().root.number, number);
+    EXPECT_EQ(get_record(file).state.unsealed_root_number, get_root().root.number);
+  }
+}
+
 TEST_F(CatalogTest, ListingsOfManySegmentsAreCompleteAndReadOnlyMatchingBlocks) {
   std::map<VersionKey, std::int64_t> end_seconds;
   std::int64_t unix_seconds = 1'000'000;

@@ -221,8 +221,10 @@ class TruckPass final : public Operation<> {
 
   void update_record(std::size_t index, const Callback<>& callback) {
     Item& item = items_[index];
-    if (!item.cataloged) return callback({});
     const bool is_reservation = storage::is_reservation_key(item.record.key);
+    // With this proof, a restarted agent resumes the upload while the archive is down.
+    if (!is_reservation && item.merged.is_live() && item.merged.may_lack_cataloged_seal(root_.root))
+      item.merged.unsealed_root_number = root_.root.number;
     if (item.merged != item.record.state && !is_reservation) {
       context_.store.merge_state(
           item.record.key, item.merged,
