@@ -12,8 +12,8 @@ agent that started needed two current replicas for its epoch.
 
 The previous voters are then unknown after a change, so a voter recovers from the present ones, after each start and each change: from as many others as
 intersect every majority, and from all that answer within 1 s. `voters.m` corrected the first rule. With a change and one old disk at once, three voters recovered from
-each other without the last holder (`EXTRA_SOURCE_IN_CHANGE`); they now need one more source. [An open bug](bugs/voter_change_forgets_epoch.md) remains: if all holders but one leave before the others
-have merged, and that one loses its disk, the voters forget an epoch.
+each other without the last holder (`EXTRA_SOURCE_IN_CHANGE`); they now need one more source. That was [not enough](bugs/voter_change_forgets_epoch.md) for a handoff, which now passes
+each write to a majority of the next voters before it ends.
 
 Requiring *recovered* sources would tolerate any number of old disks, but after a power loss of all servers one dead voter would then stop every agent's start.
 

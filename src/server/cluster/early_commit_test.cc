@@ -1,5 +1,4 @@
 // Commits with two replicas down, the voters behind them, and restarts that resume.
-#include <gtest/gtest-spi.h>
 #include <gtest/gtest.h>
 
 #include <algorithm>
@@ -177,21 +176,61 @@ TEST_F(SevenServerTest, AnOldHostIsNotResumedAfterAnotherHasRun) {
   EXPECT_TRUE(has_error(cluster_.read_file(second_, file_), ErrorCause::kUnavailable));
 }
 
-// An expected failure; see journal/bugs/voter_change_forgets_epoch.md.
-TEST(VoterChangeTest, AnEpochSurvivesTheDrainOfOneHolderAndTheWipeOfTheOther) {
-  TestCluster cluster({.spare_count = 1, .partition_count = 4});
-  const ingest::ReserveRequest request{make_test_file("file", 1).key.truck, "", 1};
-  const ClusterMap map = add_server(cluster.get_map(), cluster.make_entry(3)).value();
-  cluster.publish_map(drain_server(map, "server-0", false).value());
-  cluster.run_for(5s);
-  cluster.isolate_servers({2, 3});
-  const Ordinal used = cluster.reserve_ordinal(1, request).value();
-  cluster.publish_map(finish_handoff(cluster.get_map()));
-  cluster.wipe_server(1);
-  cluster.isolate_servers({});
-  cluster.run_for(10s);
-  const Ordinal next = cluster.reserve_ordinal(1, request).value();
-  EXPECT_NONFATAL_FAILURE(EXPECT_GT(next.get_epoch(), used.get_epoch()), "get_epoch");
+// Server 3 replaces server 0.
+class VoterChangeTest : public ::testing::Test {
+ protected:
+  void start_handoff() {
+    const ClusterMap map = add_server(cluster_.get_map(), cluster_.make_entry(3)).value();
+    cluster_.publish_map(drain_server(map, "server-0", false).value());
+  }
+  Expected<Ordinal> reserve_epoch() {
+    return cluster_.reserve_ordinal(1, {make_test_file("file", 1).key.truck, "", 1});
+  }
+  // Those to servers 2 and 3.
+  template <typename... Messages>
+  void withhold_messages() {
+    cluster_.set_filter([](std::size_t, std::size_t to, const PeerMessage& message) {
+      return to < 2 || !(std::holds_alternative<Messages>(message.body) || ...);
+    });
+  }
+  void expect_later_epoch(Ordinal used) {
+    cluster_.wipe_server(1);
+    cluster_.isolate_servers({0});
+    cluster_.run_for(10s);
+    EXPECT_GT(reserve_epoch().value().get_epoch(), used.get_epoch());
+  }
+
+  TestCluster cluster_{{.spare_count = 1, .partition_count = 4}};
+};
+
+TEST_F(VoterChangeTest, AnEpochOfTheHandoffNeedsAMajorityOfTheNextVoters) {
+  start_handoff();
+  cluster_.run_for(5s);
+  cluster_.isolate_servers({2, 3});
+  EXPECT_TRUE(has_error(reserve_epoch(), ErrorCause::kUnavailable));
+  cluster_.isolate_servers({2});
+  const Ordinal used = reserve_epoch().value();
+  cluster_.publish_map(finish_handoff(cluster_.get_map()));
+  expect_later_epoch(used);
+}
+
+TEST_F(VoterChangeTest, TheHandoffWaitsUntilTheNextVotersHaveTheEarlierEpochs) {
+  withhold_messages<VoteRequest, EpochsReply>();
+  const Ordinal used = reserve_epoch().value();
+  start_handoff();
+  EXPECT_FALSE(cluster_.run_handoff(10s));
+  cluster_.set_filter(nullptr);
+  ASSERT_TRUE(cluster_.run_handoff());
+  expect_later_epoch(used);
+}
+
+TEST_F(VoterChangeTest, TheHandoffWaitsForTheDocuments) {
+  for (const std::size_t index : {1, 2, 3}) cluster_.get_node(index).set_merged_document_epoch(0);
+  start_handoff();
+  EXPECT_FALSE(cluster_.run_handoff(10s));
+  for (const std::size_t index : {1, 2, 3})
+    cluster_.get_node(index).set_merged_document_epoch(cluster_.get_map().epoch);
+  EXPECT_TRUE(cluster_.run_handoff());
 }
 
 class OutagePlanTest : public ::testing::Test {

@@ -60,6 +60,10 @@ void Node::announce_access_digest(std::uint64_t digest) {
   components_->context.condition.access_digest = digest;
 }
 
+void Node::set_merged_document_epoch(std::uint64_t epoch) {
+  components_->merged_document_epoch = epoch;
+}
+
 std::optional<std::pair<std::uint64_t, TimePoint>> Node::find_access_digest(
     const std::string& server) const {
   const PeerLink* link = components_->context.links.find_link(compute_server_id(server));
@@ -205,6 +209,11 @@ ServerReport Node::get_report() const {
   const storage::StorageStatistics statistics = context.store.get_statistics();
   const bool has_merged =
       context.placement && !components.catch_up_state.has_stale_gained_partition();
+  const std::uint64_t finished_epoch = components.audit.get_finished_epoch();
+  const bool lacks_votes =
+      context.placement && context.placement->is_next_voter(context.self) &&
+      (!components.voter.has_merged_for_handoff() ||
+       components.merged_document_epoch.value_or(finished_epoch) != finished_epoch);
   DiskSpace space{statistics.stored_bytes, statistics.free_bytes};
   if (context.placement) {
     for (const auto& [truck, byte_count] :
@@ -214,7 +223,7 @@ ServerReport Node::get_report() const {
   }
   return {
       .is_alive = components.health.is_working() && !context.recovery.get_cluster_mismatch(),
-      .finished_epoch = components.audit.get_finished_epoch(),
+      .finished_epoch = lacks_votes ? 0 : finished_epoch,
       .merged_epoch = has_merged ? context.placement->get_map().epoch : 0,
       .space = std::move(space),
       .lacks_space = components.repairs.does_handoff_lack_space(),

@@ -49,6 +49,9 @@ class Node final : public Task, public catalog::Coordinator {
 
   // Every later frame carries `digest`.
   void announce_access_digest(std::uint64_t digest);
+  // As a next voter, it finishes no handoff until `epoch` is the map's. Without any call, the
+  // server has no documents.
+  void set_merged_document_epoch(std::uint64_t epoch);
   // From the latest frame of `server`, with the time of its arrival.
   [[nodiscard]] std::optional<std::pair<std::uint64_t, TimePoint>> find_access_digest(
       const std::string& server) const;

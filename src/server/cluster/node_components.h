@@ -65,6 +65,7 @@ struct Node::Components {
   HealthMonitor health{context, router};
 
   QueryHandler query_handler;
+  std::optional<std::uint64_t> merged_document_epoch;
   std::vector<ingest::IngestRequest> received_requests;
   std::vector<std::pair<ServerId, PeerFrame>> received_frames;
 

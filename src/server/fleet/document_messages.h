@@ -56,8 +56,9 @@ struct DocumentReply {
   std::uint64_t revocation_digest = 0;
   Buffer revocation_page;
   std::uint64_t voter_digest = 0;  // A reply counts for a majority only under the same voters.
+  bool is_current = false;         // With `voter_digest`.
   HAUL_FIELDS(bucket_digests, documents, truncated_bucket, access_digest, revocation_digest,
-              revocation_page, voter_digest)
+              revocation_page, voter_digest, is_current)
 };
 
 }  // namespace haul::fleet

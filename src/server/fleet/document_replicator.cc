@@ -41,6 +41,16 @@ class Majority {
   std::size_t success_count_ = 0;
 };
 
+// Reports the first failure, or the last of `count` successes.
+ResultCallback join_results(std::size_t count, ResultCallback callback) {
+  return [remaining_count = std::make_shared<std::size_t>(count),
+          callback = std::move(callback)](const Expected<>& result) {
+    if (*remaining_count == 0) return;
+    *remaining_count = result ? *remaining_count - 1 : 0;
+    if (*remaining_count == 0) callback(result);
+  };
+}
+
 // Returns the approximate number of bytes that it has added to `request`.
 std::size_t add_bucket(const DocumentTable& table, BucketIndex index, FetchRequest& request) {
   std::size_t size = 0;
@@ -79,7 +89,13 @@ void DocumentReplicator::set_roles(ServerRoles roles) {
   }
   roles_ = std::move(roles);
   const std::vector<std::string> voters(roles_.voters.begin(), roles_.voters.end());
-  voter_digest_ = load_big_endian<std::uint64_t>(compute_sha256(encode(voters)).data());
+  const std::uint64_t digest =
+      load_big_endian<std::uint64_t>(compute_sha256(encode(voters)).data()) + roles_.handoff_epoch;
+  if (std::exchange(voter_digest_, digest) != digest) {
+    handoff_sources_.clear();
+    merged_epoch_ = 0;
+    next_comparison_time_ = {};
+  }
   if (auto error = std::exchange(load_error_, {}); error && roles_.peers.empty()) {
     loss_error_ = {ErrorCause::kUnavailable,
                    fmt::format("orders to trucks may be missing: {}; restore or delete the file, "
@@ -118,18 +134,26 @@ void DocumentReplicator::write_documents(std::vector<Document> documents, Result
                                batch_size, kMaxDocumentBatchSize));
   }
   if (const Expected<> result = store_.merge_documents(documents); !result) return callback(result);
-  const auto progress = std::make_shared<Majority>(roles_.voters.size(), std::move(callback));
-  if (is_voter(server_name_)) {
-    store_.wait_until_saved(
-        [progress](const Expected<>& result) { progress->record_answer(result.has_value()); });
-  }
+  const ResultCallback report_result =
+      join_results(roles_.next_voters.empty() ? 1 : 2, std::move(callback));
+  const auto progress = std::make_shared<Majority>(roles_.voters.size(), report_result);
+  const auto next_progress = std::make_shared<Majority>(roles_.next_voters.size(), report_result);
+  const auto make_recorder = [&](const std::string& server) {
+    return [progress, next_progress, is_counted = is_voter(server),
+            is_next = roles_.next_voters.contains(server)](bool is_success) {
+      if (is_counted) progress->record_answer(is_success);
+      if (is_next) next_progress->record_answer(is_success);
+    };
+  };
+  store_.wait_until_saved([record_answer = make_recorder(server_name_)](const Expected<>& result) {
+    record_answer(result.has_value());
+  });
   const DocumentRequest request = StoreRequest{std::move(documents)};
   for (const std::string& peer : roles_.peers) {
     send_request_(peer, request,
-                  [this, progress, is_counted = is_voter(peer),
+                  [this, record_answer = make_recorder(peer),
                    digest = voter_digest_](const std::optional<DocumentReply>& reply) {
-                    if (is_counted)
-                      progress->record_answer(shares_voters(reply) && digest == voter_digest_);
+                    record_answer(shares_voters(reply) && digest == voter_digest_);
                   });
   }
 }
@@ -194,6 +218,7 @@ void DocumentReplicator::handle_request(DocumentRequest request,
                   needs_digest = comparison == nullptr ||
                                  comparison->needs_voter_digest](DocumentReply reply) {
     if (needs_digest) reply.voter_digest = voter_digest_;
+    reply.is_current = needs_digest && is_current_;
     send_reply(reply);
   };
   if (comparison != nullptr) {
@@ -241,7 +266,7 @@ DocumentReply DocumentReplicator::select_missing_documents(const FetchRequest& r
 void DocumentReplicator::compare_tables(const std::string& server, bool is_mutual) {
   send_request_(server,
                 CompareRequest{store_.get_table().compute_digest(), is_mutual ? server_name_ : "",
-                               !is_current_},
+                               !is_current_ || is_merging_for_handoff()},
                 [this, server](const std::optional<DocumentReply>& reply) {
                   if (reply) handle_bucket_digests(server, *reply);
                 });
@@ -269,7 +294,8 @@ void DocumentReplicator::handle_bucket_digests(const std::string& server,
                                                const DocumentReply& reply) {
   Fetch fetch{.server = server,
               .remaining_buckets = list_differing_buckets(reply.bucket_digests),
-              .shares_voters = reply.voter_digest == voter_digest_,
+              .voter_digest = reply.voter_digest,
+              .is_current = reply.is_current,
               .callback = std::bind_front(&DocumentReplicator::finish_fetch, this)};
   if (is_fetching_) {
     deferred_servers_.insert(server);
@@ -341,11 +367,37 @@ void DocumentReplicator::update_progress() {
       });
 }
 
+bool DocumentReplicator::is_merging_for_handoff() const {
+  return roles_.next_voters.contains(server_name_) && merged_epoch_ != roles_.handoff_epoch;
+}
+
+// One source that is not current may have an old disk.
+void DocumentReplicator::advance_handoff_merge() {
+  if (is_voter(server_name_)) handoff_sources_[server_name_] = is_current_;
+  const std::size_t witness_count = (roles_.voters.size() + 1) / 2;
+  const std::size_t current_count =
+      std::ranges::count_if(handoff_sources_, [](const auto& entry) { return entry.second; });
+  if (current_count >= witness_count || handoff_sources_.size() > witness_count) {
+    return store_.wait_until_saved([this, digest = voter_digest_](const Expected<>& result) {
+      if (result && digest == voter_digest_) merged_epoch_ = roles_.handoff_epoch;
+    });
+  }
+  for (const std::string& voter : roles_.voters) {
+    const auto source = handoff_sources_.find(voter);
+    if (voter != server_name_ && (source == handoff_sources_.end() || !source->second))
+      compare_tables(voter, /*is_mutual=*/true);
+  }
+}
+
 void DocumentReplicator::finish_fetch(const Fetch& fetch) {
   is_fetching_ = false;
   if (fetch.remaining_buckets.empty()) {
     if (!fetch.lacks_access_document) access_peers_.insert(fetch.server);
-    if (!fetch.lacks_document && fetch.shares_voters) fetched_peers_.insert(fetch.server);
+    const bool shares_voters = fetch.voter_digest == voter_digest_;
+    if (!fetch.lacks_document && shares_voters) fetched_peers_.insert(fetch.server);
+    // A full table must not block a handoff.
+    if (!fetch.lacks_access_document && shares_voters && is_voter(fetch.server))
+      handoff_sources_[fetch.server] |= fetch.is_current;
     if (has_roles_) update_progress();
   }
   // Two full tables would otherwise fetch from each other without a pause.
@@ -357,7 +409,9 @@ void DocumentReplicator::finish_fetch(const Fetch& fetch) {
 
 void DocumentReplicator::process(TimePoint now) {
   if (now < get_next_deadline()) return;
-  next_comparison_time_ = now + (is_current_ ? kComparisonInterval : kCatchUpInterval);
+  next_comparison_time_ =
+      now + (is_current_ && !is_merging_for_handoff() ? kComparisonInterval : kCatchUpInterval);
+  if (is_merging_for_handoff()) advance_handoff_merge();
   const std::size_t first_index = random_.draw_below(roles_.peers.size());
   const std::size_t peer_count = is_current_ ? 1 : std::min(kCatchUpPeerCount, roles_.peers.size());
   for (std::size_t index = first_index; index < first_index + peer_count; ++index) {

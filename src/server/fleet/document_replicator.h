@@ -3,6 +3,7 @@
 
 #include <algorithm>
 #include <deque>
+#include <map>
 
 #include "base/random.h"
 #include "server/fleet/document_messages.h"
@@ -73,6 +74,8 @@ class DocumentReplicator final : public Task {
   // confirmed before, even if its disk is old or empty or it has become a voter. Only then does it
   // count for a read.
   [[nodiscard]] bool is_current() const { return is_current_; }
+  // ServerRoles::handoff_epoch once this next voter has synced the writes from before that handoff.
+  [[nodiscard]] std::uint64_t get_merged_epoch() const { return merged_epoch_; }
 
   void process(TimePoint now) override;
   [[nodiscard]] TimePoint get_next_deadline() const override;
@@ -84,7 +87,8 @@ class DocumentReplicator final : public Task {
     std::deque<BucketIndex> remaining_buckets;
     // Those that a full table has refused, so that the next reply continues after them.
     std::vector<FetchRequest::KnownDocument> refused_documents;
-    bool shares_voters = false;
+    std::uint64_t voter_digest = 0;  // Of the source, as is the next field.
+    bool is_current = false;
     bool has_excessive_version = false;
     bool lacks_document = false;
     bool lacks_access_document = false;
@@ -106,6 +110,8 @@ class DocumentReplicator final : public Task {
   void merge_fetched_documents(Fetch& fetch, std::vector<Document> documents);
   void finish_fetch(const Fetch& fetch);
   void update_progress();
+  [[nodiscard]] bool is_merging_for_handoff() const;
+  void advance_handoff_merge();
   [[nodiscard]] DocumentReply select_missing_documents(const FetchRequest& request) const;
 
   std::string server_name_;
@@ -120,6 +126,9 @@ class DocumentReplicator final : public Task {
   bool is_fetching_ = false;
   std::set<std::string> deferred_servers_;  // Their tables differed during that fetch.
   std::set<std::string> fetched_peers_;
+  // The voters that it has fetched from under voter_digest_, and whether each was current.
+  std::map<std::string, bool> handoff_sources_;
+  std::uint64_t merged_epoch_ = 0;
   std::set<std::string> access_peers_;  // Also those of which only other documents did not fit.
   std::optional<Error> load_error_;     // Until the first set_roles().
   std::optional<Error> loss_error_;

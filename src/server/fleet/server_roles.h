@@ -1,6 +1,7 @@
 // The servers that count for the majorities of documents and revocations.
 #pragma once
 
+#include <cstdint>
 #include <functional>
 #include <set>
 #include <string>
@@ -15,6 +16,9 @@ struct ServerRoles {
   // Both may include this server. The others only receive documents.
   std::set<std::string> voters;
   std::set<std::string> members;  // All were voters in release 0.2, so a start asks them too.
+  // Both are set only during a handoff that changes the voters. See models/voters.m.
+  std::set<std::string> next_voters;
+  std::uint64_t handoff_epoch = 0;
 
   [[nodiscard]] bool has_voter_majority(const Predicate& is_counted) const;
   // A majority of the voters, and one of the members.

@@ -85,6 +85,7 @@ void FleetService::process(TimePoint /*now*/) {
   if (placement_ != backend_.get_placement()) update_peers();
   if (order_index_.set_groups_current(last_expiry_time_ != 0 && has_all_orders()))
     hooks_.handle_order_change("");
+  backend_.get_node().set_merged_document_epoch(documents_.get_replicator().get_merged_epoch());
   backend_.get_node().announce_access_digest(access_.get_revocations().get_access_digest());
 }
 
@@ -102,10 +103,12 @@ fleet::ServerRoles FleetService::list_roles(std::vector<std::string> peers) cons
   if (!placement_) return {{}, {server_name_}, {server_name_}};
   fleet::ServerRoles roles{std::move(peers)};
   for (const cluster::ServerEntry& server : placement_->get_map().servers) {
-    if (placement_->is_voter(cluster::compute_server_id(server.name)))
-      roles.voters.insert(server.name);
+    const cluster::ServerId id = cluster::compute_server_id(server.name);
+    if (placement_->is_voter(id)) roles.voters.insert(server.name);
+    if (placement_->is_next_voter(id)) roles.next_voters.insert(server.name);
     if (server.is_in_service()) roles.members.insert(server.name);
   }
+  if (!roles.next_voters.empty()) roles.handoff_epoch = placement_->get_map().epoch;
   return roles;
 }
 

@@ -119,8 +119,7 @@ Expected<ClusterMap> erase_server(ClusterMap map, std::string_view name);
 // Gives the server of that name the addresses of `server`. Starts no handoff.
 Expected<ClusterMap> change_addresses(ClusterMap map, const ServerEntry& server);
 
-// Precondition: every server that receives replicas has reported ServerReport::finished_epoch
-// equal to map.epoch.
+// Precondition: list_unfinished_servers() is empty.
 ClusterMap finish_handoff(ClusterMap map);
 
 }  // namespace haul::cluster

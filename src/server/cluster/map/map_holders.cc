@@ -7,12 +7,17 @@ std::size_t count_common_servers(const std::vector<ServerId>& servers,
   return std::ranges::count_if(servers, [&](ServerId server) { return others.contains(server); });
 }
 
+bool has_witnesses(const std::vector<ServerId>& voters, const std::set<ServerId>& servers,
+                   const std::set<ServerId>& recovered_voters) {
+  const std::size_t witness_count = get_witness_count(voters.size());
+  return count_common_servers(voters, recovered_voters) >= witness_count ||
+         count_common_servers(voters, servers) > witness_count;
+}
+
 bool is_map_confirmed(const Placement& placement, const std::set<ServerId>& servers,
                       const std::set<ServerId>& recovered_voters) {
   return std::ranges::all_of(placement.get_confirming_sets(), [&](const auto& voters) {
-    const std::size_t witness_count = get_witness_count(voters.size());
-    return count_common_servers(voters, recovered_voters) >= witness_count ||
-           count_common_servers(voters, servers) > witness_count;
+    return has_witnesses(voters, servers, recovered_voters);
   });
 }
 

@@ -13,6 +13,10 @@ namespace haul::cluster {
 // them gets an old disk.
 inline std::size_t get_fence_size(std::size_t member_count) { return (member_count + 1) / 2 + 1; }
 
+// True if `servers` include a member of each majority of `voters` whose disk is not an old one.
+bool has_witnesses(const std::vector<ServerId>& voters, const std::set<ServerId>& servers,
+                   const std::set<ServerId>& recovered_voters);
+
 // True if the servers that have answered under the present map, since some time, prove that no
 // later map had committed early by then. A voter that has not recovered may be the one old disk.
 bool is_map_confirmed(const Placement& placement, const std::set<ServerId>& servers,

@@ -162,6 +162,7 @@ Placement::Placement(ClusterMap map)
   const bool has_earlier_voters = memberships_.size() > 1 && !memberships_[1].voters.empty() &&
                                   std::ranges::count(map_.branch_epochs, map_.epoch) == 0;
   voters_ = memberships_[has_earlier_voters ? 1 : 0].voters;
+  if (memberships_.front().voters != voters_) next_voters_ = memberships_.front().voters;
   for (const std::vector<ServerId>& voters : std::set{voters_, memberships_.front().voters}) {
     if (voters.size() >= kMinEarlyCommitVoterCount) confirming_sets_.push_back(voters);
   }

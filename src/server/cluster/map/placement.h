@@ -94,6 +94,12 @@ class Placement {
   [[nodiscard]] bool is_voter(ServerId server) const {
     return std::ranges::binary_search(voters_, server);
   }
+  // Those after the running handoff; empty if it changes none. Each write needs a majority of them
+  // too, and the handoff waits until one has the earlier writes. See models/voters.m.
+  [[nodiscard]] const std::vector<ServerId>& get_next_voters() const { return next_voters_; }
+  [[nodiscard]] bool is_next_voter(ServerId server) const {
+    return std::ranges::binary_search(next_voters_, server);
+  }
   // A gaining replica may commit new attempts before it has merged. See models/early_commit.m.
   [[nodiscard]] bool permits_early_commits() const {
     return map_.branch_epochs.empty() && voters_.size() >= kMinEarlyCommitVoterCount;
@@ -111,6 +117,7 @@ class Placement {
   std::vector<ReplicaSet> partitions_;
   std::vector<Membership> memberships_;
   std::vector<ServerId> voters_;
+  std::vector<ServerId> next_voters_;
   std::vector<std::vector<ServerId>> confirming_sets_;
 };
 

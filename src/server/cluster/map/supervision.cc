@@ -12,9 +12,11 @@ namespace {
 // The share of a receiver's free space that a handoff may take.
 constexpr double kMaxFreeSpaceFraction = 0.8;
 
-// The receivers in the running handoff whose report has another epoch in `field`.
+// The receivers in the running handoff whose report has another epoch in `field`. With
+// `includes_voters`, also such next voters, unless they are a minority.
 std::vector<std::string> list_lagging_receivers(const ClusterMap& map, const ServerReports& reports,
-                                                std::uint64_t ServerReport::*field) {
+                                                std::uint64_t ServerReport::*field,
+                                                bool includes_voters) {
   if (map.find_handoff_server() == nullptr) return {};
   const Placement placement(map);
   std::set<ServerId> gaining_servers;
@@ -23,13 +25,18 @@ std::vector<std::string> list_lagging_receivers(const ClusterMap& map, const Ser
       if (replicas.is_gaining(server)) gaining_servers.insert(server);
     }
   }
+  std::set<ServerId> done_servers;
+  for (const auto& [name, report] : reports) {
+    if (report.*field == map.epoch) done_servers.insert(compute_server_id(name));
+  }
+  const std::vector<ServerId>& voters = placement.get_next_voters();
+  if (includes_voters &&
+      count_common_servers(voters, done_servers) < get_majority_size(voters.size()))
+    gaining_servers.insert(voters.begin(), voters.end());
   std::vector<std::string> names;
   for (const ServerEntry& server : map.servers) {
-    const auto report = reports.find(server.name);
-    if (gaining_servers.contains(compute_server_id(server.name)) &&
-        (report == reports.end() || report->second.*field != map.epoch)) {
-      names.push_back(server.name);
-    }
+    const ServerId id = compute_server_id(server.name);
+    if (gaining_servers.contains(id) && !done_servers.contains(id)) names.push_back(server.name);
   }
   return names;
 }
@@ -38,8 +45,8 @@ Expected<> require_merged_handoff(const ClusterMap& map, const ServerReports& re
                                   std::string_view changed_name) {
   // The merge may be waiting for a missing member, whose replacement needs this change.
   if (!list_missing_servers(map, reports).empty()) return {};
-  for (const std::string& name :
-       list_lagging_receivers(map, reports, &ServerReport::merged_epoch)) {
+  for (const std::string& name : list_lagging_receivers(map, reports, &ServerReport::merged_epoch,
+                                                        /*includes_voters=*/false)) {
     if (name == changed_name || !is_alive(reports, name)) continue;
     return make_error(ErrorCause::kUnavailable,
                       "the handoff for server {} is still running, and {} has not merged its "
@@ -367,7 +374,8 @@ bool is_partition_suspected(const ClusterMap& map, const ServerReports& reports)
 
 std::vector<std::string> list_unfinished_servers(const ClusterMap& map,
                                                  const ServerReports& reports) {
-  return list_lagging_receivers(map, reports, &ServerReport::finished_epoch);
+  return list_lagging_receivers(map, reports, &ServerReport::finished_epoch,
+                                /*includes_voters=*/true);
 }
 
 Expected<ClusterMap> plan_addition(const ClusterMap& map, const ServerReports& reports,

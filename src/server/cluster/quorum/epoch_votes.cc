@@ -10,10 +10,12 @@ void EpochVotes::send_requests(OperationId operation_id, VoteRequest request) {
   operation_id_ = operation_id;
   request_ = std::move(request);
   votes_.clear();
-  for (const ServerId server : context_.placement->get_voters()) {
-    votes_.push_back({server});
-    context_.send_message(server, operation_id_, request_);
+  const Placement& placement = *context_.placement;
+  for (const ServerId server : placement.get_voters()) votes_.push_back({server});
+  for (const ServerId server : placement.get_next_voters()) {
+    if (!placement.is_voter(server)) votes_.push_back({server});
   }
+  for (const Vote& vote : votes_) context_.send_message(vote.server, operation_id_, request_);
 }
 
 void EpochVotes::resend_request(ServerId peer) {
@@ -33,14 +35,22 @@ void EpochVotes::handle_reply(ServerId sender, VoteReply reply) {
   const auto vote = std::ranges::find(votes_, sender, &Vote::server);
   if (vote == votes_.end() || reply.epoch != request_.epoch) return;
   vote->is_awaited = false;
-  reply.is_granted &= reply.incarnations.size() == votes_.size();
+  reply.is_granted &= reply.incarnations.size() == context_.placement->get_voters().size();
   if (!vote->reply.is_granted) vote->reply = std::move(reply);
 }
 
+bool EpochVotes::has_majority(const std::vector<ServerId>& voters) const {
+  const std::size_t grant_count = std::ranges::count_if(votes_, [&](const Vote& vote) {
+    return vote.reply.is_granted && std::ranges::binary_search(voters, vote.server);
+  });
+  return grant_count >= get_majority_size(voters.size());
+}
+
 bool EpochVotes::has_grant_majority() const {
-  const std::size_t grant_count =
-      std::ranges::count_if(votes_, [](const Vote& vote) { return vote.reply.is_granted; });
-  return grant_count >= get_majority_size(votes_.size());
+  if (votes_.empty()) return false;
+  const std::vector<ServerId>& next_voters = context_.placement->get_next_voters();
+  return has_majority(context_.placement->get_voters()) &&
+         (next_voters.empty() || has_majority(next_voters));
 }
 
 bool EpochVotes::are_paired(std::size_t first, std::size_t second) const {
@@ -52,7 +62,7 @@ bool EpochVotes::are_paired(std::size_t first, std::size_t second) const {
 
 bool EpochVotes::is_granted() const {
   if (!has_grant_majority()) return false;
-  const std::size_t count = votes_.size();
+  const std::size_t count = context_.placement->get_voters().size();
   for (unsigned mask = 1; mask < 1U << count; ++mask) {
     const std::bitset<kMaxVoterCount> members(mask);
     bool is_quorum = members.count() == get_majority_size(count);

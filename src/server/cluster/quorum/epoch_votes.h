@@ -19,6 +19,7 @@ class EpochVotes {
   void poll_voters();
   void handle_reply(ServerId sender, VoteReply reply);
 
+  // Of the voters, and of the next ones.
   [[nodiscard]] bool has_grant_majority() const;
   // A majority has granted it, and each of them has named the incarnations of the others.
   // Otherwise one may have lost its disk after its grant, and recovered before the others synced.
@@ -33,12 +34,13 @@ class EpochVotes {
     VoteReply reply;
   };
 
+  [[nodiscard]] bool has_majority(const std::vector<ServerId>& voters) const;
   [[nodiscard]] bool are_paired(std::size_t first, std::size_t second) const;
 
   Context& context_;
   OperationId operation_id_ = 0;
   VoteRequest request_;
-  std::vector<Vote> votes_;
+  std::vector<Vote> votes_;  // The voters, and then those that are only next voters.
 };
 
 }  // namespace haul::cluster

@@ -2,7 +2,10 @@
 
 #include <algorithm>
 #include <memory>
+#include <set>
 #include <utility>
+
+#include "server/cluster/map/map_holders.h"
 
 namespace haul::cluster {
 namespace {
@@ -15,9 +18,10 @@ constexpr Duration kLastVoterTimeout = 1s;
 
 }  // namespace
 
-class Voter::RecoveryOperation final : public Operation {
+// Fetches the grants of the other voters, until it has enough sources.
+class Voter::MergeOperation : public Operation {
  public:
-  explicit RecoveryOperation(Voter& owner)
+  explicit MergeOperation(Voter& owner)
       : Operation(owner.context_), owner_(owner), progress_time_(context_.now) {}
 
   // After a change of the map, Voter::handle_map_change() replaces this operation.
@@ -47,15 +51,15 @@ class Voter::RecoveryOperation final : public Operation {
         reply->has_more && !reply->grants.empty() ? reply->grants.back().truck : "";
     owner_.merge_grants(reply->grants, [&context = context_, id = get_id(), sender,
                                         next](const Expected<>& result) {
-      if (auto* operation = context.find_operation<RecoveryOperation>(id)) {
+      if (auto* operation = context.find_operation<MergeOperation>(id)) {
         operation->finish_page(sender, next, result);
       }
     });
   }
 
   void handle_timeout() override {
-    if (owner_.is_recovered_ || has_enough_sources()) {
-      owner_.finish_recovery();
+    if (has_enough_sources()) {
+      record_merge();
       return finish();
     }
     for (const auto& [server, source] : sources_) {
@@ -64,9 +68,9 @@ class Voter::RecoveryOperation final : public Operation {
     start_timer(kPollInterval);
   }
 
-  void cancel_recovery() { finish(); }
+  void cancel_merge() { finish(); }
 
- private:
+ protected:
   enum class Phase : std::uint8_t { kIdle, kAwaited, kStoring, kMerged };
 
   struct Source {
@@ -75,6 +79,14 @@ class Voter::RecoveryOperation final : public Operation {
     RecoveryCauses causes;
   };
 
+  [[nodiscard]] virtual bool has_enough_sources() const = 0;
+  virtual void record_merge() = 0;
+
+  Voter& owner_;
+  std::map<ServerId, Source> sources_;
+  TimePoint progress_time_;
+
+ private:
   void request_page(ServerId server) {
     Source& source = sources_.at(server);
     source.phase = Phase::kAwaited;
@@ -91,10 +103,19 @@ class Voter::RecoveryOperation final : public Operation {
     if (!next.empty()) return request_page(server);
     if (has_enough_sources()) advance_timer({});
   }
+};
+
+class Voter::RecoveryOperation final : public MergeOperation {
+ public:
+  using MergeOperation::MergeOperation;
+
+ private:
+  void record_merge() override { owner_.finish_recovery(); }
 
   // With this disk they include two members of each majority, so one of them may be old. A change
   // of the voters may have removed the other.
-  [[nodiscard]] bool has_enough_sources() const {
+  [[nodiscard]] bool has_enough_sources() const override {
+    if (owner_.is_recovered_) return true;
     std::size_t merged_count = 0;
     std::size_t witness_count = 0;
     RecoveryCauses causes = owner_.causes_;
@@ -113,10 +134,41 @@ class Voter::RecoveryOperation final : public Operation {
             (witness_count >= required_count &&
              context_.now - progress_time_ >= kLastVoterTimeout));
   }
+};
 
-  Voter& owner_;
-  std::map<ServerId, Source> sources_;
-  TimePoint progress_time_;
+// Each source has the map of the handoff, so its later grants also reach the next voters.
+class Voter::HandoffMergeOperation final : public MergeOperation {
+ public:
+  using MergeOperation::MergeOperation;
+
+  // A source may have recovered since it was read.
+  void handle_timeout() override {
+    if (!has_enough_sources() && context_.now - progress_time_ >= kLastVoterTimeout) {
+      for (auto& [server, source] : sources_) {
+        if (source.phase == Phase::kMerged && !is_recovered(source)) source.phase = Phase::kIdle;
+      }
+    }
+    MergeOperation::handle_timeout();
+  }
+
+ private:
+  static bool is_recovered(const Source& source) {
+    return !source.causes.is_restarted && !source.causes.is_changing;
+  }
+
+  void record_merge() override { owner_.has_merged_for_handoff_ = true; }
+
+  [[nodiscard]] bool has_enough_sources() const override {
+    std::set<ServerId> servers{context_.self};
+    std::set<ServerId> recovered_voters;
+    if (owner_.is_recovered_) recovered_voters.insert(context_.self);
+    for (const auto& [server, source] : sources_) {
+      if (source.phase != Phase::kMerged) continue;
+      servers.insert(server);
+      if (is_recovered(source)) recovered_voters.insert(server);
+    }
+    return has_witnesses(owner_.voters_, servers, recovered_voters);
+  }
 };
 
 void Voter::load_grants() {
@@ -128,8 +180,8 @@ void Voter::load_grants() {
 
 void Voter::handle_map_change() {
   const Placement& placement = *context_.placement;
-  if (auto* recovery = context_.find_operation<RecoveryOperation>(recovery_id_)) {
-    recovery->cancel_recovery();
+  for (const OperationId id : {recovery_id_, handoff_merge_id_}) {
+    if (auto* merge = context_.find_operation<MergeOperation>(id)) merge->cancel_merge();
   }
   if (voters_ != placement.get_voters()) {
     causes_.is_changing = !voters_.empty();
@@ -140,6 +192,9 @@ void Voter::handle_map_change() {
   if (!is_recovered_ && placement.is_voter(context_.self)) {
     recovery_id_ = context_.start_operation(std::make_unique<RecoveryOperation>(*this));
   }
+  has_merged_for_handoff_ = false;
+  if (placement.is_next_voter(context_.self))
+    handoff_merge_id_ = context_.start_operation(std::make_unique<HandoffMergeOperation>(*this));
 }
 
 void Voter::resume_predecessor() {
@@ -177,7 +232,8 @@ void Voter::handle_request(const Requester& requester, const VoteRequest& reques
   VoteReply reply{.epoch = request.epoch,
                   .is_recovered = is_recovered_,
                   .highest_epoch = entry != epochs_.end() ? entry->second : 0};
-  if (request.epoch <= reply.highest_epoch || !is_recovered_ ||
+  if (request.epoch <= reply.highest_epoch ||
+      (!is_recovered_ && context_.placement->is_voter(context_.self)) ||
       !context_.condition.is_map_durable) {
     return context_.send_reply(requester, std::move(reply));
   }

@@ -139,6 +139,8 @@ class DocumentCluster : public testing::Test {
         if (!drained_servers_.contains(peer)) roles.members.insert(peer);
       }
       roles.voters = voters_.value_or(roles.members);
+      roles.next_voters = next_voters_;
+      roles.handoff_epoch = next_voters_.empty() ? 0 : 2;
       host.process->replicator->set_roles(roles);
       host.process->access->set_peers(roles.peers);
     }
@@ -188,6 +190,7 @@ class DocumentCluster : public testing::Test {
   std::map<std::string, Host> hosts_;
   std::set<std::string> drained_servers_;
   std::optional<std::set<std::string>> voters_;  // By default, every member.
+  std::set<std::string> next_voters_;
   double loss_probability_ = 0;
   std::size_t sent_byte_count_ = 0;
 };
