@@ -33,7 +33,7 @@ An agent already takes a new epoch when the first `Opened` of an upload shows a 
 fails an upload that is past its first open, which the agent repeats after its backoff of up to 10 s. No truck code changed. `send` and streams wait.
 
 Costs: that `Opened` has the offset 0, and the new attempt resumes from what the surviving replica has, so the simulation now excuses a lower resume
-offset only after that `Opened`, or an offset that counted an unmerged replica. A file whose completion the truck never heard of gets [a second event](bugs/early_commit_repeats_event.md). An `agent --once` exits with 75 for a file
+offset only after that `Opened`, or an offset that counted an unmerged replica. A file whose completion the truck never heard of completes twice, with [one event](bugs/early_commit_repeats_event.md). An `agent --once` exits with 75 for a file
 that was in flight. Nothing is exported until the merge, because an export needs two current replicas.
 
 ## Confirming the map

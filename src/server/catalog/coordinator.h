@@ -120,6 +120,9 @@ class Coordinator {
   // A version's hash is that of its Seal, or else its expected_sha256.
   virtual void read_versions(upload::VersionKey key, std::optional<Sha256Digest> sha256,
                              Callback<std::vector<SizedVersion>> callback) = 0;
+  // As read_versions(), for `key` and the versions of its name with that many completions or more.
+  virtual void read_completed_versions(upload::VersionKey key, std::size_t min_completion_count,
+                                       Callback<std::vector<SizedVersion>> callback) = 0;
   // Succeeds once two replicas have merged `state`. Works on any server, also during a rebuild.
   virtual void commit_state(upload::VersionKey key, storage::UploadState state,
                             Callback<> callback) = 0;

@@ -61,6 +61,8 @@ class Node final : public Task, public catalog::Coordinator {
 
   void read_versions(VersionKey key, std::optional<Sha256Digest> sha256,
                      Callback<std::vector<catalog::SizedVersion>> callback) override;
+  void read_completed_versions(VersionKey key, std::size_t min_completion_count,
+                               Callback<std::vector<catalog::SizedVersion>> callback) override;
   void commit_state(VersionKey key, UploadState state, Callback<> callback) override;
   void restore_state(VersionKey key, UploadState state,
                      Callback<catalog::RestoreOutcome> callback) override;

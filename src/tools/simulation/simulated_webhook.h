@@ -2,6 +2,7 @@
 #pragma once
 
 #include <map>
+#include <set>
 
 #include "server/exporter/core/event_sender.h"
 #include "tools/simulation/simulated_archive.h"
@@ -16,9 +17,9 @@ class SimulatedWebhook {
   std::unique_ptr<exporter::EventSender> create_sender(ProcessExecutor executor);
   // Half of the failed requests are received nevertheless.
   void set_failure_probability(double probability) { failure_probability_ = probability; }
-  [[nodiscard]] bool has_event(const upload::VersionKey& key, upload::Ordinal ordinal) const {
-    return event_ids_.contains({to_version(key), ordinal.value});
-  }
+  // The completion has its own event. With a random id, another one of its version suffices if that
+  // outranks the same versions of the name.
+  [[nodiscard]] bool has_event(const upload::VersionKey& key, upload::Ordinal ordinal) const;
   [[nodiscard]] std::size_t get_event_count() const { return event_ids_.size(); }
 
  private:
@@ -32,6 +33,7 @@ class SimulatedWebhook {
   double failure_probability_ = 0;
   std::map<Completion, std::string> event_ids_;
   std::map<std::string, Completion> completions_;
+  std::set<history::Version> random_versions_;
 };
 
 }  // namespace haul::simulation

@@ -250,6 +250,24 @@ void QuorumCatalog::check_locks(VersionKey key, Callback<catalog::LockReport> ca
   });
 }
 
+void QuorumCatalog::read_completed_versions(VersionKey key, std::size_t min_completion_count,
+                                            Callback<std::vector<catalog::SizedVersion>> callback) {
+  context_.post_event([=, this, key = std::move(key), callback = std::move(callback)] {
+    const auto select_goal = [key, min_completion_count](
+                                 const VersionKey& other,
+                                 const UploadState& state) -> std::optional<SyncGoal> {
+      if (other == key)
+        return state.has_pending_intent() ? SyncGoal::kState : require_bytes_if(true);
+      if (state.completions.size() >= min_completion_count) return SyncGoal::kState;
+      return std::nullopt;
+    };
+    list_versions(context_, key.truck, key.name, select_goal,
+                  [callback](Expected<VersionPage> page) {
+                    callback(std::move(page).and_then(extract_states));
+                  });
+  });
+}
+
 void QuorumCatalog::read_versions(VersionKey key, std::optional<Sha256Digest> sha256,
                                   Callback<std::vector<catalog::SizedVersion>> callback) {
   context_.post_event([this, key = std::move(key), sha256, callback = std::move(callback)] {

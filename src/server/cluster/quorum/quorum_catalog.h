@@ -21,6 +21,8 @@ class QuorumCatalog final : public catalog::Catalog {
   // See catalog::Coordinator.
   void read_versions(VersionKey key, std::optional<Sha256Digest> sha256,
                      Callback<std::vector<catalog::SizedVersion>> callback);
+  void read_completed_versions(VersionKey key, std::size_t min_completion_count,
+                               Callback<std::vector<catalog::SizedVersion>> callback);
 
  private:
   Context& context_;

@@ -21,6 +21,22 @@ void ScriptedCoordinator::read_versions(upload::VersionKey key, std::optional<Sh
       });
 }
 
+void ScriptedCoordinator::read_completed_versions(
+    upload::VersionKey key, std::size_t min_completion_count,
+    Callback<std::vector<catalog::SizedVersion>> callback) {
+  if (!has_read_quorum) return callback(make_error(ErrorCause::kUnavailable, "no quorum"));
+  harness_.get_store().scan_records(
+      {.truck = key.truck, .name = key.name}, [=, this](const Expected<storage::ScanPage>& page) {
+        std::vector<catalog::SizedVersion> versions;
+        for (const storage::UploadRecord& record : page.value().records) {
+          const auto state = storage::merge_states(record.state, peer_states[record.key]);
+          if (record.key == key || state.completions.size() >= min_completion_count)
+            versions.push_back({{record.key, state}, state.get_known_size()});
+        }
+        callback(versions);
+      });
+}
+
 void ScriptedCoordinator::commit_state(upload::VersionKey key, storage::UploadState state,
                                        Callback<> callback) {
   if (uncommittable_keys.contains(key)) {

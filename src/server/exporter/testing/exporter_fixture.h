@@ -22,6 +22,8 @@ class ScriptedCoordinator final : public catalog::Coordinator {
 
   void read_versions(upload::VersionKey key, std::optional<Sha256Digest> sha256,
                      Callback<std::vector<catalog::SizedVersion>> callback) override;
+  void read_completed_versions(upload::VersionKey key, std::size_t min_completion_count,
+                               Callback<std::vector<catalog::SizedVersion>> callback) override;
   void commit_state(upload::VersionKey key, storage::UploadState state,
                     Callback<> callback) override;
   void find_peer_copy(upload::VersionKey key, upload::Seal, Callback<bool> callback) override {

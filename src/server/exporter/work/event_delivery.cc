@@ -1,6 +1,9 @@
 #include "server/exporter/work/event_delivery.h"
 
 #include <algorithm>
+#include <functional>
+#include <iterator>
+#include <vector>
 
 #include "server/exporter/core/operation.h"
 #include "server/exporter/work/version_description.h"
@@ -8,6 +11,28 @@
 namespace haul::exporter {
 namespace {
 
+using storage::Completion;
+
+// A derived id is completed again when its content is sent again, which is owed an event.
+bool has_random_id(const catalog::Version& version) {
+  return version.state.seal &&
+         version.key.upload_id != upload::derive_upload_id(*version.state.seal);
+}
+
+// Both attempts have completed one file, with no removal between them.
+bool is_same_save(const catalog::Version& version, const storage::Attempt& left,
+                  const storage::Attempt& right) {
+  const storage::UploadState& state = version.state;
+  const auto [first, last] = std::minmax(left, right);
+  const auto is_between = [first = first, last = last](const storage::Attempt& attempt) {
+    return first <= attempt && attempt < last;
+  };
+  return has_random_id(version) && !is_between(state.removed_attempt) &&
+         !is_between(state.removal_intent.attempt) &&
+         (!state.is_covered(last) || state.removal_count <= 1);
+}
+
+// See models/repeated_event.m.
 class EventDelivery final : public Operation<> {
  public:
   EventDelivery(Context& context, ManifestWriter& manifests, upload::VersionKey key,
@@ -18,39 +43,98 @@ class EventDelivery final : public Operation<> {
         version_{std::move(key)} {}
 
   void start() {
-    context_.coordinator.read_versions(
-        version_.key, std::nullopt,
-        bind_success_step([this](const std::vector<catalog::SizedVersion>& versions) {
-          for (const catalog::Version& version : versions) {
-            if (version.key == version_.key) version_ = version;
-          }
-          send_event(0);
-        }));
+    read_name(2, [this] {
+      // The order needs a read that follows the commit of these completions. With an archive, a
+      // ready event has one that is long committed.
+      const bool may_repeat = version_.state.completions.size() > 1 && has_random_id(version_);
+      if (!may_repeat && context_.target) return send_event(0);
+      read_name(may_repeat ? 1 : 2, [this] { send_event(0); });
+    });
   }
 
  private:
-  // A rejected event does not hold back the later ones.
-  void send_event(std::size_t index) {
-    const storage::UploadState& state = version_.state;
-    while (index < state.completions.size() &&
-           !is_event_ready(context_, state, state.completions[index])) {
-      ++index;
-    }
-    if (index == state.completions.size()) return send_removal_event();
-    context_.event_sender->send_event(
-        make_completion_event(version_, state.completions[index]),
-        bind_step([this, index](const Expected<>& result) { handle_response(index, result); }));
+  // Only the first read sets `version_`.
+  void read_name(std::size_t min_completion_count, std::function<void()> next_step) {
+    context_.coordinator.read_completed_versions(
+        version_.key, min_completion_count,
+        bind_success_step([this, next_step = std::move(next_step)](
+                              const std::vector<catalog::SizedVersion>& versions) {
+          other_versions_.clear();
+          for (const catalog::Version& version : versions) {
+            if (version.key != version_.key) other_versions_.push_back(version);
+            if (version.key == version_.key && !has_read_version_) version_ = version;
+          }
+          has_read_version_ = true;
+          next_step();
+        }));
   }
 
-  void handle_response(std::size_t index, const Expected<>& result) {
-    if (result) {
-      ++context_.statistics.webhook_event_count;
-      version_.state.completions[index].is_notified = has_delivered_ = true;
-    } else {
-      result_ = result;
-      if (result.error().cause == ErrorCause::kTimeout) return commit_deliveries();
+  // Its event would tell nothing that the one of `other` does not.
+  [[nodiscard]] bool is_repetition(const Completion& completion, const Completion& other) const {
+    if (&completion == &other || !is_same_save(version_, completion.attempt, other.attempt))
+      return false;
+    return std::ranges::none_of(other_versions_, [&](const catalog::Version& version) {
+      return std::ranges::any_of(version.state.completions, [&](const Completion& between) {
+        return other.attempt < between.attempt && between.attempt < completion.attempt;
+      });
+    });
+  }
+
+  // A rejected event holds back only its repetitions.
+  void send_event(std::size_t index) {
+    std::vector<Completion>& completions = version_.state.completions;
+    for (; index < completions.size(); ++index) {
+      Completion& completion = completions[index];
+      if (!is_event_ready(context_, version_.state, completion)) continue;
+      bool is_held = false;
+      for (const Completion& other : completions) {
+        if (!is_repetition(completion, other)) continue;
+        completion.is_notified |= other.is_notified;
+        is_held |= other.attempt < completion.attempt;
+      }
+      has_delivered_ |= completion.is_notified;
+      if (completion.is_notified || is_held) continue;
+      events_ = list_outranking_events(completion.attempt);
+      events_.push_back(make_completion_event(version_, completion));
+      return send_next_event(index);
     }
-    send_event(index + 1);
+    send_removal_event();
+  }
+
+  // Of other versions that have completed both before and after `attempt`. They may have omitted
+  // the later event before `attempt` completed.
+  [[nodiscard]] std::vector<CompletionEvent> list_outranking_events(
+      const storage::Attempt& attempt) const {
+    std::vector<CompletionEvent> events;
+    for (const catalog::Version& version : other_versions_) {
+      const std::vector<Completion>& completions = version.state.completions;
+      const auto later = std::ranges::upper_bound(completions, attempt, {}, &Completion::attempt);
+      if (later != completions.begin() && later != completions.end() &&
+          is_same_save(version, std::prev(later)->attempt, later->attempt) &&
+          (later->is_notified || is_event_ready(context_, version.state, *later))) {
+        events.push_back(make_completion_event(version, *later));
+      }
+    }
+    return events;
+  }
+
+  // The completion at `index` is notified once all of `events_` are acknowledged.
+  void send_next_event(std::size_t index) {
+    if (events_.empty()) {
+      version_.state.completions[index].is_notified = has_delivered_ = true;
+      return send_event(index + 1);
+    }
+    context_.event_sender->send_event(
+        std::move(events_.back()), bind_step([this, index](const Expected<>& result) {
+          if (!result) {
+            result_ = result;
+            return result.error().cause == ErrorCause::kTimeout ? commit_deliveries()
+                                                                : send_event(index + 1);
+          }
+          ++context_.statistics.webhook_event_count;
+          events_.pop_back();
+          send_next_event(index);
+        }));
   }
 
   // It follows the events of the completions that it removes.
@@ -84,6 +168,9 @@ class EventDelivery final : public Operation<> {
   Context& context_;
   ManifestWriter& manifests_;
   catalog::Version version_;
+  bool has_read_version_ = false;
+  std::vector<catalog::Version> other_versions_;  // Of its name.
+  std::vector<CompletionEvent> events_;           // Of one completion; the last is sent first.
   bool has_delivered_ = false;
   Expected<> result_;
 };

@@ -5,6 +5,7 @@
 namespace haul::exporter {
 namespace {
 
+using ::testing::ElementsAre;
 using ::testing::HasSubstr;
 using ::testing::IsEmpty;
 using ::testing::SizeIs;
@@ -33,6 +34,64 @@ TEST_F(EventTest, DeliversEveryCompletionOfAnOutageOnceWithItsFirstId) {
   restart_server();
   run_for(1min);
   EXPECT_THAT(webhook_->accepted_events, IsEmpty());
+}
+
+// See models/repeated_event.m.
+class RepeatedEventTest : public EventTest {
+ protected:
+  // As an agent does, whose ids are random.
+  TestFile complete_version(std::uint8_t id, std::uint64_t ordinal) {
+    TestFile file = make_test_file("log", 100, id);
+    file.key.upload_id = {id};
+    file.attempt.ordinal = {ordinal};
+    return export_file(file);
+  }
+
+  std::set<std::uint64_t> list_sequences() {
+    run_for(1min);
+    std::set<std::uint64_t> sequences;
+    for (const auto& event : webhook_->accepted_events)
+      sequences.insert(event["completion_sequence"].get<std::uint64_t>());
+    return sequences;
+  }
+};
+
+TEST_F(RepeatedEventTest, AFileThatCompletesAgainHasOneEvent) {
+  complete_version(1, 3);
+  complete_version(1, 5);
+  const TestFile file = complete_version(1, 1);
+  EXPECT_THAT(list_sequences(), ElementsAre(3));
+  for (const storage::Completion& completion : get_record(file).state.completions)
+    EXPECT_TRUE(completion.is_notified);
+}
+
+TEST_F(RepeatedEventTest, ARepetitionWaitsForARejectedEvent) {
+  webhook_->select_fault = [](const nlohmann::json& event) {
+    return event["completion_sequence"] == 1 ? make_fault(ErrorCause::kUnavailable)
+                                             : RequestFault{};
+  };
+  complete_version(1, 1);
+  complete_version(1, 3);
+  EXPECT_THAT(list_sequences(), IsEmpty());
+  webhook_->select_fault = nullptr;
+  run_for(10min);
+  EXPECT_THAT(list_sequences(), ElementsAre(1));
+}
+
+TEST_F(RepeatedEventTest, TheLatestVersionHasTheHighestEvent) {
+  complete_version(1, 1);
+  complete_version(2, 2);
+  complete_version(1, 3);
+  complete_version(1, 5);
+  EXPECT_THAT(list_sequences(), ElementsAre(1, 2, 3));
+  complete_version(3, 4);
+  EXPECT_THAT(list_sequences(), ElementsAre(1, 2, 3, 4, 5));
+}
+
+TEST_F(RepeatedEventTest, ACompletionAfterARemovalHasItsOwnEvent) {
+  EXPECT_TRUE(remove_file(complete_version(1, 1)));
+  complete_version(1, 3);
+  EXPECT_THAT(list_sequences(), ElementsAre(1, 3));
 }
 
 TEST_F(EventTest, WritesNoManifestBeforeTheClusterIdIsKnown) {
