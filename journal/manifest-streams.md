@@ -69,8 +69,7 @@ At first, a member that was only restarted read just that minute, as 0.2.1 did, 
 servers read 2,900 a second together, the stub's limit, which is 17 minutes. Both were wrong. Hosts that were never rebooted can be old, and nothing
 cheaper than a listing of every key shows a manifest that a wrong clock has hidden.
 
-- **A member that was only restarted skips the manifests whose SHA-256 one of its records names**, since those precede its disk. Three servers without
-  a webhook then need one LIST per 1,000 manifests and hardly a GET. Of N servers each still reads about (N - 3) / N of them. The position survives a restart.
+- **Every member reads every old manifest.** The position survives a restart.
 - **Grants skip instead of waiting**: a name gets an ordinal above 3 * 2^30, and an agent without state an epoch above 2^19, which 0.2.1 cannot have
   reached. A hidden version of an agent still has a higher ordinal than such a `send`, so `get` ranks the time-keyed versions below it. A name whose known
   ordinal is in an agent's epoch has only 16,383 steps, so its `send` waits.
@@ -83,9 +82,11 @@ cheaper than a listing of every key shows a manifest that a wrong clock has hidd
 | Raise the `send`'s ordinal when a hidden version appears | It misses a `send` that has its grant and no record yet |
 | A release number in `Attempt` | Exact, but in every record for ever, and no help for what 0.2.1 has stored |
 
-At first the skip also trusted a reference that a peer had supplied since the upgrade. Two replicas on old hosts could then miss an entry of that manifest
-whose commit the third, newer disk had missed. Records that have changed since the first start no longer count. If such disks had already served together
-under 0.2.1, and it was stopped before its own sweep ended, their records still mix the two ages; no stored evidence shows that.
+For a while, a member that was only restarted skipped the manifests whose SHA-256 one of its records named, as preceding its disk. Three servers without a webhook then
+needed one LIST per 1,000 manifests and hardly a GET; of N servers each still read (N - 3) / N of them. That inference is wrong. A newer disk of a peer can supply one entry of
+a manifest and have missed another, which two replicas on old hosts then never read. Ignoring the records that had changed since the upgrade left the disks that had already served together
+under 0.2.1, which stored no evidence of that, nor of the end of its own sweep. A key does not show how many entries its manifest has, so the skip is deleted
+(`AManifestThatARecordNamesIsReadToo`). Three servers pay with the 17 minutes above for each million manifests, during which queries wait; large clusters hardly gained from it.
 
 ## The checkpoint (the draft)
 

@@ -47,7 +47,7 @@ def refuse_keys(stub, keys):
 
 
 @pytest.mark.parametrize("server_count, reboots", [(1, False), (1, True), (3, False)])
-def test_nothing_waits_for_the_old_manifests_after_an_upgrade(testbed, server_count, reboots):
+def test_no_upload_waits_for_the_old_manifests_after_an_upgrade(testbed, server_count, reboots):
     new_binary, stub = testbed.binary, S3Stub(testbed)
     tier, old_keys = start_previous_release(testbed, stub, server_count)
     evidence_paths = [find_restart_evidence(server.process.pid) for server in tier.servers]
@@ -61,7 +61,10 @@ def test_nothing_waits_for_the_old_manifests_after_an_upgrade(testbed, server_co
     tier.send_files(list(files))
     tier.wait_for_metric("stored_bytes", 0)
     check_downloads(tier.servers[0], files)
-    # Only a list of all trucks waits for the check.
+    if server_count > 1:
+        # A record that names an old manifest does not prove that the disk has all its entries.
+        assert run_get(tier.servers[0], "absent").returncode == 75
+        refuse_keys(stub, set())
     wait_for_archive_check(tier)
     wait_for_eviction(tier)
 

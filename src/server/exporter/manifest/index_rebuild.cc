@@ -13,8 +13,7 @@ using catalog::RestoreScope;
 
 constexpr std::size_t kMaxRootCommitCount = 256;
 
-IndexRebuild::IndexRebuild(Context& context)
-    : context_(context), trusts_upgrade_cursor_(!context.target || check_upgrade_cursor(context)) {
+IndexRebuild::IndexRebuild(Context& context) : context_(context) {
   if (!context.target) return;
   if (context.config.rebuild_index) {
     request_pass(RestoreScope::kAll);
@@ -59,7 +58,6 @@ IndexRebuild::Pass IndexRebuild::plan_pass(RestoreScope scope) const {
     pass.omits_time_keys = has_old_keys && !pass.reads_old_time_keys;
     pass.start_cursors[kTimeKeyedStream] =
         pass.reads_old_time_keys ? cursor.read_number : cursor.number;
-    if (pass.reads_old_time_keys && trusts_upgrade_cursor_) pass.stage = Stage::kReferences;
     pass.progress.last_optional_number = cursor.last_number;
     // The manifests of format 1 may be another installation's, and would mark events as delivered.
     if (!has_upgrade_cursor(context_.store) && layout.is_owner && context_.is_single_server &&
@@ -94,8 +92,6 @@ void IndexRebuild::run_step() {
     if (pass_->reads_old_time_keys) context_.archive.set_index_phase(IndexPhase::kStalled);
   }
   if (pass_->are_checkpoints_due) return restore_checkpoints();
-  if (pass_->stage == Stage::kReferences || pass_->stage == Stage::kChangedReferences)
-    return scan_references();
   if (!pass_->listed_keys.empty()) return restore_keys(pass_->listed_keys);
   std::erase_if(pass_->listings, std::mem_fn(&ManifestListing::is_finished));
   pass_->listings.empty() ? start_next_stage() : list_pages();
@@ -145,25 +141,6 @@ void IndexRebuild::restore_roots(Checkpoints checkpoints) {
             context_.defer_callback(handle_result));
 }
 
-void IndexRebuild::scan_references() {
-  const bool is_first_scan = pass_->stage == Stage::kReferences;
-  const auto handle_page = [this, is_first_scan](const Expected<storage::ScanPage>& page) {
-    if (!page) return handle_failure(page.error());
-    for (const storage::UploadRecord& record : page->records) {
-      if (!record.state.manifest) continue;
-      ReferencedManifests& manifests = pass_->referenced_manifests;
-      is_first_scan ? manifests.add_reference(*record.state.manifest)
-                    : manifests.remove_reference(*record.state.manifest);
-    }
-    pass_->scanned_key = page->next;
-    if (!page->next) pass_->stage = is_first_scan ? Stage::kChangedReferences : Stage::kStreams;
-    timer_.time = TimePoint{};
-  };
-  context_.store.scan_records(
-      {.after = pass_->scanned_key, .changed_after = is_first_scan ? 0 : upgrade_sequence_},
-      context_.defer_callback(handle_page));
-}
-
 void IndexRebuild::list_pages() {
   struct Step {
     std::size_t awaited_count = 0;
@@ -205,9 +182,6 @@ void IndexRebuild::restore_keys(std::vector<std::string> keys) {
       store_read_number(context_, number - 1);
     }
   };
-  std::erase_if(keys,
-                std::bind_front(&ReferencedManifests::contains, &pass_->referenced_manifests));
-  if (keys.empty()) return handle_result({});
   restore_manifests(
       context_, std::move(keys),
       pass_->stage == Stage::kCompareFormat1 ? RestoreMode::kCompare : RestoreMode::kCommit,

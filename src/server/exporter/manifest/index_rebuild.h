@@ -26,8 +26,6 @@ class IndexRebuild final : public Task {
  private:
   enum class Stage : std::uint8_t {
     kCompareFormat1,
-    kReferences,         // Scans the index for the time-keyed manifests that need no read.
-    kChangedReferences,  // A newer disk of a peer may have supplied these.
     kStreams,
     kFormat1,  // Last, since only the other manifests know the undelivered events.
     kLateCheckpoints,
@@ -43,8 +41,6 @@ class IndexRebuild final : public Task {
     // them.
     bool omits_time_keys = false;
     bool reads_old_time_keys = false;
-    ReferencedManifests referenced_manifests;
-    std::optional<upload::VersionKey> scanned_key;
     std::vector<ManifestListing> listings;
     std::vector<std::string> listed_keys;  // Until they are restored.
     std::uint64_t manifest_count = 0;
@@ -60,7 +56,6 @@ class IndexRebuild final : public Task {
   void run_step();
   void restore_checkpoints();
   void restore_roots(Checkpoints checkpoints);
-  void scan_references();
   void list_pages();
   void restore_keys(std::vector<std::string> keys);
   void start_next_stage();
@@ -69,8 +64,6 @@ class IndexRebuild final : public Task {
   void handle_failure(const Error& error);
 
   Context& context_;
-  const bool trusts_upgrade_cursor_;
-  const std::uint64_t upgrade_sequence_ = load_upgrade_sequence(context_);
   RetryTimer timer_;
   std::optional<Pass> pass_;
   std::optional<catalog::RestoreScope> requested_scope_;  // Of the pass that replaces `pass_`.

@@ -204,35 +204,29 @@ class UpgradedStreamTest : public ManifestStreamTest {
   std::string later_key_;
 };
 
-TEST_F(UpgradedStreamTest, AMemberWithItsOwnDiskReadsOnceWhatItsRecordsDoNotName) {
-  coordinator_->rank.reset();  // No export replaces a reference.
-  for (const auto& [key, object] : bucket_.objects) {
-    if (get_manifest_position(key).number == 0) continue;
-    const catalog::Version version = parse_manifest(key, object.content.view).value().at(0);
-    if (version.key.name.size() > 4) continue;
-    harness_->get_store().merge_state(version.key, version.state, [](const auto&) {});
-  }
-  run_for(1s);
-  for (int start_count = 0; start_count < 2; ++start_count) {
-    restart_server();
-    restore_index(RestoreScope::kUnread);
-    EXPECT_TRUE(is_restored(skewed_file_) && is_restored(later_file_) && is_restored(hidden_file_));
-    EXPECT_EQ(request_counts_[RequestKind::kGet], 5U);  // The recent two, twice.
-  }
+TEST_F(UpgradedStreamTest, AMemberReadsTheOldManifestsOnce) {
+  coordinator_->rank.reset();  // The scrub reads no manifest.
+  restart_server();
+  restore_index(RestoreScope::kUnread);
+  EXPECT_TRUE(is_restored(skewed_file_) && is_restored(later_file_) && is_restored(hidden_file_));
+  const std::size_t read_count = request_counts_[RequestKind::kGet];
+  restart_server();
+  restore_index(RestoreScope::kUnread);
+  EXPECT_EQ(request_counts_[RequestKind::kGet], read_count);
 }
 
-TEST_F(UpgradedStreamTest, AReferenceThatArrivesAfterTheUpgradeSparesNoRead) {
-  coordinator_->rank.reset();
-  restart_server();
+// Under the earlier release, a newer disk of a peer may have supplied another entry of it.
+TEST_F(UpgradedStreamTest, AManifestThatARecordNamesIsReadToo) {
+  coordinator_->rank.reset();  // No export replaces the reference.
   const std::string key = write_time_keyed_manifest(hidden_file_, kLastNumber - 600'000);
   const catalog::Version version =
       parse_manifest(key, bucket_.objects.at(key).content.view).value().at(0);
-  harness_->get_store().merge_state(version.key, {.manifest = version.state.manifest},
-                                    [](const auto&) {});
+  harness_->get_store().merge_state(make_test_file("other_entry", 0).key,
+                                    {.manifest = version.state.manifest}, [](const auto&) {});
   run_for(1s);
   restart_server();
   restore_index(RestoreScope::kUnread);
-  EXPECT_TRUE(get_record(hidden_file_).state.is_complete());
+  EXPECT_TRUE(is_restored(hidden_file_));
 }
 
 TEST_F(UpgradedStreamTest, TheReadOfTheOldManifestsContinuesAfterARestart) {

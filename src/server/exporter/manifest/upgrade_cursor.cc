@@ -1,10 +1,8 @@
 #include "server/exporter/manifest/upgrade_cursor.h"
 
 #include <algorithm>
-#include <charconv>
 #include <string>
 
-#include "base/codec.h"
 #include "base/tagged_codec.h"
 #include "server/exporter/manifest/manifest.h"
 
@@ -14,9 +12,7 @@ namespace {
 // In the store's metadata. Earlier releases wrote the first two, as manifest keys.
 constexpr const char* kLastManifestKey = "export_last_manifest";
 constexpr const char* kMedianManifestKey = "export_median_manifest";
-constexpr const char* kUnverifiedUpgradeKey = "export_unverified_upgrade";
 constexpr const char* kReadNumberKey = "export_upgrade_position";
-constexpr const char* kUpgradeSequenceKey = "export_upgrade_sequence";
 // Members of those releases wrote no manifest this far below a time that another one had stored.
 constexpr std::uint64_t kMaxSkewMilliseconds = 60'000;
 
@@ -54,46 +50,6 @@ void store_read_number(Context& context, std::uint64_t number) {
   context.store.put_metadata(
       kReadNumberKey, encode_tagged(catalog::ManifestCursor{catalog::kTimeKeyedStream, number}),
       [](const Expected<>&) {});
-}
-
-// Its put precedes every change of a record.
-std::uint64_t load_upgrade_sequence(Context& context) {
-  if (!has_upgrade_cursor(context.store)) return 0;
-  const Buffer stored = context.store.get_metadata(kUpgradeSequenceKey);
-  if (!stored.empty()) return decode<std::uint64_t>(stored).value_or(0);
-  const std::uint64_t sequence = context.store.get_change_sequence();
-  context.store.put_metadata(kUpgradeSequenceKey, encode(sequence), [](const Expected<>&) {});
-  return sequence;
-}
-
-void ReferencedManifests::add_reference(const storage::ManifestReference& reference) {
-  if (reference.stream == catalog::kTimeKeyedStream)
-    hashes_.insert(load_big_endian<std::uint64_t>(reference.sha256.data()));
-}
-
-void ReferencedManifests::remove_reference(const storage::ManifestReference& reference) {
-  hashes_.erase(load_big_endian<std::uint64_t>(reference.sha256.data()));
-}
-
-bool ReferencedManifests::contains(const std::string& manifest_key) const {
-  constexpr std::size_t kDigitCount = 2 * sizeof(Sha256Digest);
-  if (hashes_.empty() || manifest_key.size() < kDigitCount ||
-      get_manifest_position(manifest_key).stream != catalog::kTimeKeyedStream)
-    return false;
-  const char* digits = manifest_key.data() + manifest_key.size() - kDigitCount;
-  std::uint64_t hash = 0;
-  std::from_chars(digits, digits + 2 * sizeof(hash), hash, 16);
-  return hashes_.contains(hash);
-}
-
-bool check_upgrade_cursor(Context& context) {
-  if (!context.store.get_metadata(kUnverifiedUpgradeKey).empty()) return false;
-  if (context.is_single_server || !context.coordinator.may_lack_history() ||
-      !has_upgrade_cursor(context.store)) {
-    return true;
-  }
-  context.store.put_metadata(kUnverifiedUpgradeKey, {1}, [](const Expected<>&) {});
-  return false;
 }
 
 }  // namespace haul::exporter
