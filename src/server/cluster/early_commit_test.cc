@@ -1,4 +1,5 @@
 // Commits with two replicas down, the voters behind them, and restarts that resume.
+#include <gtest/gtest-spi.h>
 #include <gtest/gtest.h>
 
 #include <algorithm>
@@ -85,6 +86,24 @@ TEST_F(SevenServerTest, AnUnseenTombstoneDoesNotCoverAnEarlyCommit) {
   cluster_.isolate_servers({});
   ASSERT_TRUE(cluster_.run_handoff());
   EXPECT_TRUE(is_content(cluster_.read_file(third_, file_), file_));
+}
+
+// An expected failure; see journal/bugs/early_commit_replaces_seal.md.
+TEST_F(SevenServerTest, AnEarlyCommitOfRestoredAgentStateKeepsTheFirstSeal) {
+  const Ordinal old_attempt = make_attempt(reserve_epoch(first_));
+  cluster_.isolate_servers({first_});
+  ASSERT_TRUE(cluster_.upload_file(second_, file_, old_attempt).is_completed);
+  start_early_handoff();
+  TestFile other = make_test_file("other", 10'000, 2);
+  other.key = file_.key;
+  const ingest::WriterId writer = cluster_.send_request(
+      first_, ingest::OpenRequest{.key = other.key,
+                                  .ordinal = make_attempt(reserve_epoch(first_)),
+                                  .checks_order = true,
+                                  .id_origin = ingest::IdOrigin::kStored});
+  cluster_.append_range(writer, other, 0, other.seal.size);
+  cluster_.run_for(2s);
+  EXPECT_NONFATAL_FAILURE(EXPECT_FALSE(cluster_.get_log(writer).is_completed), "is_completed");
 }
 
 TEST_F(SevenServerTest, TwoReplicasWithTheOldMapAnswerNothing) {
