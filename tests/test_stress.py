@@ -122,13 +122,6 @@ def test_further_cluster_seed_keeps_the_promises(testbed, seed):
     assert result.returncode == 0, result.stdout
 
 
-@pytest.mark.xfail(raises=AssertionError,
-                   reason="journal/bugs/saved_file_opens_at_zero_beside_full_replica.md")
-def test_saved_file_opens_at_its_end_beside_a_full_replica(testbed):
-    result = testbed.run_haul("stress", "retention", "--seed", 93, timeout_s=600)
-    assert result.returncode == 0, result.stderr
-
-
 def test_later_saves_of_an_evicted_file_get_events_after_a_late_intent(testbed):
     result = testbed.run_haul("stress", "cluster", "--seed", 252, timeout_s=600)
     if result.stderr.endswith("has no event\n"):

@@ -64,6 +64,26 @@ TEST_F(FullClusterTest, FullReplicaStaysStaleUntilATombstoneOnALaterPageFreesSpa
   EXPECT_TRUE(cluster_.find_record(2, file_).copy.is_absent());
 }
 
+TEST_F(FullClusterTest, ASavedFileOpensAtItsEndOnceItsOnlyHolderHasSpace) {
+  const TestFile file = make_test_file("clip", 20'000);
+  cluster_.isolate_servers({1});
+  ASSERT_TRUE(cluster_.upload_file(0, file).is_completed);
+  cluster_.cut_power(0);
+  fill_disk(2);
+  cluster_.isolate_servers({});
+  cluster_.set_filter([](std::size_t, std::size_t, const PeerMessage& message) {
+    return !std::holds_alternative<ReadRequest>(message.body);
+  });
+  const WriterLog& log = cluster_.get_log(cluster_.open_writer(1, file));
+  cluster_.run_for(2s);
+  EXPECT_FALSE(log.opened);
+  cluster_.set_filter(nullptr);
+  cluster_.get_disk(2).get_conditions().capacity_bytes += 100 * kMebibyte;
+  ASSERT_TRUE(cluster_.run_until([&] { return log.opened || log.failure; }));
+  ASSERT_TRUE(log.opened) << log.failure->error.message;
+  EXPECT_EQ(log.opened->committed_offset, file.seal.size);
+}
+
 TEST_F(FullClusterTest, FencesAndTombstonesWithoutACopyLeaveTheReserveForARemoval) {
   fill_disk(2);
   const Attempt attempt{cluster_.take_ordinal()};

@@ -251,7 +251,9 @@ bool WriteOperation::request_write_back(std::uint64_t size) {
     WriteFollower& follower = followers_[rank];
     const std::optional<WriteStatus>& status = quorum_.get_status(rank);
     const bool is_silent = context_.is_silent(follower.get_server());
-    answering_count += is_silent ? 0 : 1;
+    // It cannot store the attempt, so the truck's bytes would commit no sooner than a write-back.
+    const bool is_blocked = status && status->refusal && status->refusal->to_error().is_temporary();
+    answering_count += is_silent || is_blocked ? 0 : 1;
     if (status && status->held_size < size) {
       awaits_quorum |= status->awaits_quorum && !is_silent;
       follower.request_repair(context_.now, size, /*is_urgent=*/true);
