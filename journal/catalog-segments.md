@@ -95,3 +95,5 @@ Of the simulation's cluster and retention seeds, 70% draw a `catalog_delay` of 5
 - A first replica that is down writes no checkpoint, so no manifest is deleted until it returns or is replaced.
 - Without eviction nothing leaves the index, and erased names stay.
 - The 24 bits of a forgotten name's hash are evidence for a guessed name, strong where a truck has had few names.
+- The night's query cannot keep its ratio with a record of bounded size: two years have 730 nights for each truck. Its cost is one root object per truck once the history
+  exceeds the eight ranges, and then grows only with that object. More ranges would move the step beyond the benchmark's ten days and change nothing else.

@@ -38,3 +38,14 @@ In that miss the servers took 1.3 s to catch up and 2.5 s to read the archive, a
 without running voters nothing else knows the epochs. "Reboot" here is a kill and the loss of `/dev/shm`; the simulation also drops unsynced writes.
 
 The study's check for the slow archive requires 1,200 manifests, and streams write about 590 in its load. A copy with a limit of 300 passes.
+
+## Why a restart beside a dead replica still waits
+
+A has restarted, B runs and C is dead. In another history, a process of A on another host, or this disk before a restore, committed a file with C while B was cut off.
+A and B see the same in both, unless half of the members vouch and `/dev/shm` vouches for the disk. So no rule can answer from A and B alone while a stale replica may commit with any one peer.
+
+| Option | Verdict |
+|---|---|
+| A process that has not resumed commits only once every member has seen it | One witness then suffices for three servers. But a reboot beside a dead server stops the uploads instead of the queries |
+| A and B agree that C is out until both readmit it | An old disk of A and C do not know that agreement, so it needs the rule above too |
+| etcd names the latest process | It may be restored, and a static map has none |
