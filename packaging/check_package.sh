@@ -98,12 +98,6 @@ haul status --admin 127.0.0.1:7401 --credentials alice
 [ "$(systemctl show --value -p NRestarts haul-server haul-agent | xargs)" = "0 0" ]
 check_deleted_log
 
-install -D /usr/share/haul/examples/ip-bypass.conf /etc/systemd/system/haul-server.service.d/ip-bypass.conf
-systemctl daemon-reload
-systemctl restart haul-server
-check_upload with-drop-in
-check_privileges haul-server 8000003000
-
 # A truck changes to the small package. The server continues from a copy of the program.
 cp /usr/bin/haul /usr/local/bin/haul
 sed 's|/usr/bin/haul|/usr/local/bin/haul|' /usr/lib/systemd/system/haul-server.service \

@@ -3,6 +3,8 @@
 import os
 import re
 import subprocess
+import tempfile
+from pathlib import Path
 
 import pytest
 
@@ -108,8 +110,12 @@ def test_cap_net_raw_is_sufficient_and_the_kernel_stays_silent(testbed, host):
     transfer.finish()
 
 
-@pytest.mark.skipif(tuple(map(int, re.findall(r"\d+", os.uname().release)[:2])) < (6, 6),
-                    reason="tcx needs Linux 6.6")
+needs_tcx = pytest.mark.skipif(
+    tuple(map(int, re.findall(r"\d+", os.uname().release)[:2])) < (6, 6),
+    reason="tcx needs Linux 6.6")
+
+
+@needs_tcx
 @pytest.mark.parametrize("host", [SERVER_V4, SERVER_V6])
 def test_privileged_listener_keeps_only_its_packets_from_the_ip_layer(testbed, host):
     topology = Topology(testbed, link_count=1, has_ipv6=host == SERVER_V6)
@@ -134,3 +140,27 @@ def test_closed_port_is_refused(testbed):
     client = Topology(testbed).start_haul_client()
     assert client.wait() == 75
     assert "refused" in client.read_stderr()
+
+
+@needs_tcx
+def test_server_keeps_the_bypass_after_it_has_dropped_its_capabilities(testbed):
+    topology = Topology(testbed, link_count=1)
+    # CAP_DAC_OVERRIDE lets it use the test's private directories.
+    capabilities = "+net_raw,+bpf,+net_admin,+dac_override"
+    directory = Path(testbed.enter_context(tempfile.TemporaryDirectory()))
+    directory.chmod(0o777)
+    server = testbed.start_process("serve", [
+        "setpriv", "--reuid=65534", "--regid=65534", "--clear-groups", f"--inh-caps={capabilities}",
+        f"--ambient-caps={capabilities}", testbed.binary, "serve", "--listen",
+        format_address(SERVER_V4), "--admin-listen", "127.0.0.1:7401", "--data-dir",
+        directory / "data", "--state-dir", directory,
+        "--credentials", testbed.get_credentials("server")],
+        topology.server)
+    server.wait_for_log("listening on")
+    path = testbed.make_path("file")
+    path.write_bytes(os.urandom(MEGABYTE))
+    testbed.run_haul("send", "--server", format_address(SERVER_V4), "--credentials",
+                     testbed.get_credentials("truck"), path, namespace=topology.client)
+    assert topology.server.read_counters()["TcpInSegs"] == 0
+    for task in Path(f"/proc/{server.pid}/task").iterdir():
+        assert "CapPrm:\t0000000000002002\n" in (task / "status").read_text()

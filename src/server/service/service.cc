@@ -17,6 +17,7 @@
 #include "server/service/fleet_routes.h"
 #include "server/service/policy_routes.h"
 #include "server/service/shard.h"
+#include "transport/io/ip_bypass.h"
 
 namespace haul::server {
 namespace {
@@ -390,6 +391,7 @@ class Service {
 
 Expected<> run_service(const SettingsSource& source, AgentConfigCheck check_agent_config) {
   runtime::block_signals({SIGHUP, SIGINT, SIGTERM, SIGPIPE, SIGXFSZ});
+  HAUL_TRY(runtime::load_ip_bypass_and_drop_capabilities());
   // It allocates nothing before a signal, so it may precede configure_server_heap().
   std::jthread signal_watcher(watch_pending_signals);
   auto configuration = load_configuration(source);

@@ -58,24 +58,23 @@ std::vector<SocketAddress> select_link_addresses(const Link& link,
 
 // A failure is no error, but connection tracking then sees the requests without their replies. See
 // journal/server-packet-io.md.
-std::vector<FileDescriptor> attach_ip_bypasses(const std::vector<SocketAddress>& addresses,
-                                               const std::vector<Link>& links) {
-  std::vector<FileDescriptor> attachments;
+void update_ip_bypass(IpBypass& bypass, const std::vector<SocketAddress>& addresses,
+                      const std::vector<Link>& links) {
+  std::map<int, std::vector<SocketAddress>> selections;
   for (const Link& link : links) {
-    const auto selected = select_link_addresses(link, addresses);
-    if (selected.empty() || link.type == LinkType::kLoopback) continue;
-    auto attachment = attach_ip_bypass(link.index, selected);
-    if (attachment) {
-      attachments.push_back(std::move(*attachment));
-    } else {
-      get_logger()->info(
-          "packets on {:?} cross this host's firewall, which must not reject them: if it is "
-          "stateful, put `tcp dport {} accept` before its `ct state` rules. The bypass that avoids "
-          "this needs CAP_BPF, CAP_NET_ADMIN and Linux 6.6 ({})",
-          link.name, selected.front().port, attachment.error().message);
-    }
+    auto selected = select_link_addresses(link, addresses);
+    if (!selected.empty() && link.type != LinkType::kLoopback)
+      selections[link.index] = std::move(selected);
   }
-  return attachments;
+  const std::map<int, Error> errors = bypass.update_links(selections);
+  for (const Link& link : links) {
+    if (!errors.contains(link.index)) continue;
+    get_logger()->info(
+        "packets on {:?} cross this host's firewall, which must not reject them: if it is "
+        "stateful, put `tcp dport {} accept` before its `ct state` rules. The bypass that avoids "
+        "this needs CAP_BPF, CAP_NET_ADMIN and Linux 6.6 ({})",
+        link.name, selections[link.index].front().port, errors.at(link.index).message);
+  }
 }
 
 // The sockets of one address family that share its packets, numbered in the order of joining.
@@ -200,7 +199,7 @@ class PacketServerNetwork final : public ServerNetwork {
       HAUL_TRY(attach_filter(families_[is_v4].ring->get_socket(), SOL_SOCKET, SO_ATTACH_FILTER,
                              build_listen_filter(is_v4, addresses_, links)));
     }
-    if (owns_ip_bypass_) ip_bypasses_ = attach_ip_bypasses(addresses_, links);
+    if (owns_ip_bypass_) update_ip_bypass(ip_bypass_, addresses_, links);
     return {};
   }
 
@@ -211,7 +210,7 @@ class PacketServerNetwork final : public ServerNetwork {
   std::array<Family, 2> families_;  // Indexed by is_v4.
   EventLoop::Registration link_watch_;
   bool owns_ip_bypass_ = false;
-  std::vector<FileDescriptor> ip_bypasses_;
+  IpBypass ip_bypass_;
   bool is_reserved_on_loopback_ = false;
   Buffer loopback_packet_;
   DropCounts drop_counts_;
