@@ -65,6 +65,7 @@ class SubflowController final : public Controller {
   [[nodiscard]] Duration get_segment_time() const override {
     return link_.controller.get_segment_time();
   }
+  [[nodiscard]] bool has_competitors() const override { return link_.controller.has_competitors(); }
   [[nodiscard]] double get_pacing_rate() const override {
     return link_.controller.get_pacing_rate() * compute_share();
   }

@@ -70,6 +70,8 @@ class Controller {
   // The time that one segment takes on a link whose rate has collapsed, which the RTT does not
   // show yet; otherwise zero.
   [[nodiscard]] virtual Duration get_segment_time() const { return {}; }
+  // Other flows are known to share the bottleneck, so each ACK counts.
+  [[nodiscard]] virtual bool has_competitors() const { return false; }
   // Payload bytes per second; always positive.
   [[nodiscard]] virtual double get_pacing_rate() const = 0;
   // The payload rate that this subflow is expected to deliver, in bytes per second; positive.

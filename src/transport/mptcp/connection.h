@@ -115,6 +115,12 @@ class Connection final : public Stream, public TimerWheel::Timer {
   void set_interface_policy(InterfacePolicy policy) override;
   void request_ack() override;
   void set_idle(bool is_idle) override;
+  void allow_deferred_acks(bool is_allowed) override {
+    protocol_.allows_deferred_acks = is_allowed;
+  }
+  [[nodiscard]] TimePoint get_ack_request_time() const override {
+    return protocol_.receiver.get_ack_request_time();
+  }
   void replace_subflow(InterfaceId interface_id) override;
   void set_interface_yielded(InterfaceId interface_id, bool is_yielded) override;
   void set_probe_interval(Duration interval) override;

@@ -6,6 +6,9 @@
 namespace haul::mptcp {
 namespace {
 
+// A subflow that defers ACKs has a steady flow of data, and the next segment carries this ACK.
+constexpr Duration kReplyAckDelay = 80ms;
+
 tl::unexpected<SubflowReset> make_protocol_error(Counter counter) {
   return make_unexpected(
       SubflowReset{CloseCause::kFailed, counter, wire::ResetReason::kMptcpError});
@@ -191,14 +194,21 @@ DataReceiver::Result DataReceiver::assemble_payload(Subflow& subflow, Bytes payl
 
 void DataReceiver::acknowledge_payload(TimePoint now, Subflow& subflow,
                                        const wire::Segment& segment, tcp::Range range,
-                                       bool is_accepted) const {
+                                       bool is_accepted) {
   tcp::Receiver& receiver = subflow.flow.get_receiver();
-  if (is_accepted) {
-    if (!receiver.has_received(range)) subflow.totals.received_bytes += range.size();
-    receiver.record_segment(now, range, segment.has_flag(wire::kPsh),
-                            context_.load.get_ack_policy());
+  if (!is_accepted) return receiver.request_ack();
+  if (!receiver.has_received(range)) subflow.totals.received_bytes += range.size();
+  const bool is_pushed = segment.has_flag(wire::kPsh);
+  const bool is_marked = segment.urgent_pointer == wire::kDeferredAckMark;
+  if (is_marked && !is_pushed) {
+    receiver.record_deferred_segment(now, range, now + wire::kMaxAckDeferral);
+  } else if (subflow.get_sender().is_deferring_acks()) {
+    receiver.record_deferred_segment(now, range, now + kReplyAckDelay);
   } else {
-    receiver.request_ack();
+    receiver.record_segment(now, range, is_pushed, context_.load.get_ack_policy());
+    if (!is_marked) return;
+    has_event_ = subflow.has_ack_request = true;
+    ack_request_time_ = now;
   }
 }
 

@@ -36,6 +36,8 @@ class DataReceiver {
   // True once after the application has something new to read.
   bool take_event() { return std::exchange(has_event_, false); }
 
+  // See Stream::get_ack_request_time().
+  [[nodiscard]] TimePoint get_ack_request_time() const { return ack_request_time_; }
   [[nodiscard]] wire::WireDataSequence get_data_ack() const;
   std::uint64_t advertise_window() { return buffer_.advertise_window(); }
 
@@ -63,7 +65,7 @@ class DataReceiver {
   Result assemble_payload(Subflow& subflow, Bytes payload, tcp::Range range,
                           const std::optional<Mapping>& mapping);
   void acknowledge_payload(TimePoint now, Subflow& subflow, const wire::Segment& segment,
-                           tcp::Range range, bool is_accepted) const;
+                           tcp::Range range, bool is_accepted);
   bool store_data(DataOffset offset, Bytes data);
   void insert_data(DataOffset offset, Bytes data);
   [[nodiscard]] bool is_in_window(DataOffset offset, std::size_t size) const {
@@ -75,6 +77,7 @@ class DataReceiver {
   const Key& remote_key_;
   ReceiveBuffer buffer_;
   std::optional<DataOffset> fin_offset_;
+  TimePoint ack_request_time_ = kNever;
   std::uint32_t read_threshold_ = 0;
   bool peer_uses_64_bit_sequence_ = false;
   bool has_event_ = false;

@@ -31,6 +31,9 @@ class DataSender {
   [[nodiscard]] DataOffset get_sent_offset() const { return sent_offset_; }
   [[nodiscard]] DataOffset get_acked_offset() const { return acked_offset_; }
   [[nodiscard]] DataRange get_unacked_range() const { return {acked_offset_, sent_offset_}; }
+  [[nodiscard]] bool is_window_half_open() const {
+    return sent_offset_ + get_unacked_range().size() <= window_end_;
+  }
   // The end of the data that MP_CAPABLE has mapped.
   [[nodiscard]] DataOffset get_first_mapping_end() const { return DataOffset(first_mapping_size_); }
   [[nodiscard]] std::size_t get_write_capacity() const;

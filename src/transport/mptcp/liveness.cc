@@ -27,8 +27,9 @@ TimePoint Liveness::get_silence_deadline(tcp::Sender& sender) const {
   if (is_silent()) return kNever;
   if (sender.is_timed_out()) return TimePoint::min();
   const tcp::SentSegment* oldest = sender.get_scoreboard().find_oldest_in_flight();
-  const TimePoint send_time =
-      std::min(last_probe_time_, oldest != nullptr ? oldest->send_time : kNever);
+  const TimePoint send_time = std::min(
+      last_probe_time_,
+      oldest != nullptr ? std::max(oldest->send_time, sender.get_ack_request_time()) : kNever);
   if (send_time == kNever) return kNever;
   // Both must hold: an answer is overdue, and ACKs have stopped. A long queue causes only the
   // first.
@@ -36,7 +37,8 @@ TimePoint Liveness::get_silence_deadline(tcp::Sender& sender) const {
   const Duration answer_delay =
       rtt + std::max(rtt / 4, 4 * sender.get_rtt().get_variation()) + kDelayedAckAllowance;
   return std::max(send_time + std::min(answer_delay, kMaxAnswerDelay),
-                  last_answer_time_ + std::clamp<Duration>(rtt, 100ms, 400ms));
+                  std::max(last_answer_time_, sender.get_assumed_ack_time()) +
+                      std::clamp<Duration>(rtt, 100ms, 400ms));
 }
 
 TimePoint Liveness::get_probe_deadline(const tcp::Sender& sender, bool is_opener,
@@ -57,9 +59,10 @@ TimePoint Liveness::get_probe_deadline(const tcp::Sender& sender, bool is_opener
             : std::max(kMinAckGapProbeInterval,
                        from_seconds(kAckGapSegmentCount * sender.get_mss() /
                                     sender.get_controller().get_bandwidth_estimate()));
-    const TimePoint gap_start_time =
-        std::max(last_answer_time_,
-                 sender.get_scoreboard()[0].first_send_time + sender.get_rtt().get_minimum());
+    const TimePoint gap_start_time = std::max(
+        std::max(last_answer_time_, sender.get_assumed_ack_time()),
+        std::max(sender.get_scoreboard()[0].first_send_time, sender.get_ack_request_time()) +
+            sender.get_rtt().get_minimum());
     // An earlier probe would defeat the delayed ACKs of a busy server.
     if (last_probe_time_ == kNever) {
       return gap_start_time +

@@ -26,7 +26,8 @@ struct ProtocolState {
 
   Context& context;
   bool is_opener;
-  bool is_idle = false;  // See Stream::set_idle().
+  bool is_idle = false;               // See Stream::set_idle().
+  bool allows_deferred_acks = false;  // See Stream::allow_deferred_acks().
   Fallback fallback;
   Subflows subflows;
   Key local_key;

@@ -81,7 +81,10 @@ DataRangeSet find_late_data(TimePoint now, const Subflow& holder, const SubflowS
     const bool is_sacked = segment.state == tcp::SegmentState::kSacked;
     // A SACKed segment can block the stream too: its mapping is lost, or the peer is Linux.
     is_sack_trusted = is_sack_trusted && !(is_sacked && range.contains(acked_offset));
-    if (range.end <= acked_offset || (is_sacked && is_sack_trusted)) continue;
+    if (range.end <= acked_offset || (is_sacked && is_sack_trusted) ||
+        holder.get_sender().is_assumed_delivered(segment)) {
+      continue;
+    }
     if (get_copy_rtt(usable, std::max(range.begin, acked_offset)) <
         predict_delay(now, holder, segment) - kMinCheckInterval) {
       late.add(range);

@@ -13,6 +13,7 @@ constexpr double kBacklogFloorSeconds = 0.25;
 constexpr double kMinBacklogFloor = 48 * kKibibyte;
 constexpr double kMaxBacklogFloor = 128 * kKibibyte;
 constexpr Duration kMinBacklogHorizon = 5ms;
+constexpr Duration kMaxSharedAckRttExcess = 100ms;
 
 double get_bandwidth(const Subflow& subflow) {
   return subflow.get_sender().get_controller().get_bandwidth_estimate();
@@ -25,6 +26,18 @@ double get_forward_delay(const Subflow& subflow) {
   // The smoothed RTT of an idle subflow includes a queue that has drained since.
   const Duration rtt = sender.get_scoreboard().empty() ? min_rtt : subflow.get_smoothed_rtt();
   return to_seconds(rtt - min_rtt / 2);
+}
+
+// Data on a subflow that must send an ACK anyway saves a packet.
+void prefer_requested_ack(SubflowSelection& usable) {
+  const auto get_min_rtt = [](const Subflow* subflow) {
+    return subflow->get_sender().get_rtt().get_minimum();
+  };
+  auto* const position = std::ranges::find_if(usable, [&](const Subflow* subflow) {
+    return subflow->has_ack_request &&
+           get_min_rtt(subflow) <= get_min_rtt(usable.front()) + kMaxSharedAckRttExcess;
+  });
+  if (position != usable.end()) std::rotate(usable.begin(), position, position + 1);
 }
 
 }  // namespace
@@ -53,6 +66,7 @@ SubflowSelection select_usable_subflows(const Subflows& subflows, bool is_opener
   }
   if (!std::ranges::all_of(usable, &Subflow::is_yielded))
     usable.erase(std::ranges::remove_if(usable, &Subflow::is_yielded).begin(), usable.end());
+  prefer_requested_ack(usable);
   return usable;
 }
 

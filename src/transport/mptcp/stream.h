@@ -134,6 +134,12 @@ class Stream : public ByteStream {
   // The application awaits no reply, so keepalives start at StreamConfig::keepalive_interval.
   virtual void set_idle(bool /*is_idle*/) {}
 
+  // The peer is short of CPU time, so steady subflows may ask it for fewer ACKs.
+  virtual void allow_deferred_acks(bool /*is_allowed*/) {}
+  // When such a peer last requested its ACK, or kNever. That raises an event, and what is written
+  // in the same turn shares the ACK's packet.
+  [[nodiscard]] virtual TimePoint get_ack_request_time() const { return kNever; }
+
   // Resets every subflow at once (MP_FASTCLOSE), discarding unsent data.
   virtual void abort() = 0;
 

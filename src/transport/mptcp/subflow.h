@@ -118,7 +118,8 @@ struct Subflow {
   bool has_plain_acks = false;
   bool is_yielded = false;            // See Stream::set_interface_yielded().
   bool is_option_probe_sent = false;  // It is silent because its segments lacked options.
-  std::uint32_t unpushed_bytes = 0;   // Sent since the last segment with PSH.
+  bool has_ack_request = false;      // The peer defers ACKs, and has requested the one that is due.
+  std::uint32_t unpushed_bytes = 0;  // Sent since the last segment with PSH.
   // The arrival of the first segment without options since the last one with them.
   TimePoint options_missing_time = kNever;
   // RateLimit::backup_end_time while MP_PRIO announces it. It does not affect this host's data.

@@ -86,6 +86,9 @@ FillResult Transmitter::transmit_subflow_data(Subflow& subflow, const SubflowSel
   const std::uint16_t mss = sender.get_mss();
   FillResult result = FillResult::kFilled;
   sender.set_blocking_range(state_.sender.get_blocking_range());
+  sender.allow_deferred_acks(state_.allows_deferred_acks && subflow.is_working() &&
+                             (state_.fallback.has_fallen_back() ||
+                              (!subflow.has_plain_acks && state_.sender.is_window_half_open())));
   while (result == FillResult::kFilled) {
     if (const tcp::SentSegment* data = sender.poll_segment(now_)) {
       send_data_segment(subflow, *data);
@@ -114,7 +117,9 @@ void Transmitter::send_data_segment(Subflow& subflow, const tcp::SentSegment& da
   add_mapping(segment, subflow, data);
   // Asks for an immediate ACK where a delayed one would delay the application or loss recovery, or
   // leave the congestion window idle.
-  subflow.unpushed_bytes += data.payload.size();
+  subflow.unpushed_bytes = data.ack_request == tcp::AckRequest::kDefault
+                               ? subflow.unpushed_bytes + data.payload.size()
+                               : 0;
   if (data.is_retransmitted || data.get_data_range().end == state_.sender.get_written_offset() ||
       subflow.unpushed_bytes >= std::max<std::uint64_t>(sender.get_controller().get_max_ack_size(),
                                                         2 * sender.get_mss())) {
@@ -294,6 +299,7 @@ wire::WireDataSequence Transmitter::encode_offset(DataOffset offset) const {
 
 void Transmitter::send_segment(Subflow& subflow, wire::Segment& segment) {
   subflow.flow.finish_segment(segment);
+  subflow.has_ack_request = false;
   state_.context.send_segment(sink_, subflow.identity.route, segment);
   apply_rate_limit(subflow, segment);
 }

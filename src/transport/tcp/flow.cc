@@ -126,6 +126,11 @@ void Flow::attach_data(wire::Segment& segment, const SentSegment& data) const {
   segment.payload = data.payload.view;
   segment.payload_sum = data.payload_sum;
   if (data.payload.size() == 0) segment.flags |= wire::kFin;
+  if (data.ack_request == AckRequest::kImmediate) segment.flags |= wire::kPsh;
+  if (data.ack_request == AckRequest::kDeferred ||
+      (data.ack_request == AckRequest::kImmediate && sender_.is_deferring_acks())) {
+    segment.urgent_pointer = wire::kDeferredAckMark;
+  }
 }
 
 void Flow::convert_to_probe(wire::Segment& segment) const {

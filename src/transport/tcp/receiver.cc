@@ -27,6 +27,15 @@ void Receiver::record_segment(TimePoint now, Range range, bool is_pushed, const 
   }
 }
 
+void Receiver::record_deferred_segment(TimePoint now, Range range, TimePoint deadline) {
+  if (range.begin != next_offset_ || !out_of_order_.empty() || fin_offset_ != 0) {
+    return record_segment(now, range, /*is_pushed=*/true, {});
+  }
+  next_offset_ = range.end;
+  last_segment_time_ = now;
+  ack_deadline_ = std::min(ack_deadline_, deadline);
+}
+
 void Receiver::schedule_ack(TimePoint now, const AckPolicy& policy) {
   const Duration spacing = now - std::exchange(last_segment_time_, now);
   if (++unacked_segment_count_ >= policy.segment_count) return request_ack();

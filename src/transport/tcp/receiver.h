@@ -39,6 +39,8 @@ class Receiver {
 
   // Records a segment that the caller accepted, or a duplicate.
   void record_segment(TimePoint now, Range range, bool is_pushed, const AckPolicy& policy);
+  // The same for a segment whose ACK may wait until `deadline`, unless it is out of order.
+  void record_deferred_segment(TimePoint now, Range range, TimePoint deadline);
   void record_fin(std::uint64_t offset);
   [[nodiscard]] bool has_fin() const { return fin_offset_ != 0 && next_offset_ > fin_offset_; }
 

@@ -25,6 +25,9 @@ struct MappingLabel {
 
 enum class SegmentState : std::uint8_t { kUnsent, kInFlight, kLost, kSacked };
 
+// What a segment asks of the receiver. See AckPredictor.
+enum class AckRequest : std::uint8_t { kDefault, kDeferred, kImmediate };
+
 // The sender's totals when a segment left, from which its ACK yields a delivery rate.
 struct DeliverySnapshot {
   std::uint64_t delivered_bytes = 0;
@@ -44,6 +47,8 @@ struct SentSegment {
   std::uint8_t retransmission_count = 0;  // Saturates.
   bool is_retransmitted = false;
   bool is_application_limited = false;
+  AckRequest ack_request = AckRequest::kDefault;
+  bool is_counted_as_delivered = false;  // By the congestion control, before its ACK.
 
   [[nodiscard]] std::uint32_t get_size() const { return std::max<std::size_t>(payload.size(), 1); }
   [[nodiscard]] Range get_range() const { return {offset, offset + get_size()}; }

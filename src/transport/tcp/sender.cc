@@ -67,7 +67,10 @@ const SentSegment* Sender::poll_segment(TimePoint now) {
   segment.snapshot = delivery_;
   segment.is_application_limited = application_limited_until_ != 0;
   controller_->handle_send(now, segment.get_size(), bytes_in_flight);
+  const TimePoint prior_request_time = get_ack_request_time();
   scoreboard_.mark_sent(segment, now);
+  select_ack_request(now, segment);
+  if (get_ack_request_time() != prior_request_time) restart_timer(now);
   retransmission_credit_ -= std::min<std::uint64_t>(retransmission_credit_, segment.get_size());
   outage_allowance_ -= std::min<std::uint64_t>(outage_allowance_, segment.get_size());
   sent_offset_ = std::max(sent_offset_, segment.get_range().end);
@@ -186,11 +189,15 @@ void Sender::restart_timer(TimePoint now) {
     probe_deadline_ = timeout_deadline_ = kNever;
     return;
   }
+  const TimePoint request_time = get_ack_request_time();
+  now = std::max(now, request_time);
   if (has_usable_sack()) {
     const Duration ack_interval =
         from_seconds(kOutageSegmentCount * get_mss() / controller_->get_bandwidth_estimate());
-    outage_deadline_ = kOutageMargin + std::max(now + ack_interval, scoreboard_[0].first_send_time +
-                                                                        rtt_.get_smoothed());
+    outage_deadline_ =
+        kOutageMargin +
+        std::max(now + ack_interval,
+                 std::max(scoreboard_[0].first_send_time, request_time) + rtt_.get_smoothed());
   }
   // On a collapsed link, each needless retransmission delays the next ACK and hides its RTT.
   const Duration queue_time = kQueuedSegmentCount * controller_->get_segment_time();
@@ -208,11 +215,12 @@ void Sender::restart_timer(TimePoint now) {
 TimePoint Sender::get_next_deadline(bool has_more_data) const {
   TimePoint send_time = has_more_data && can_accept_data() ? next_send_time_ : kNever;
   if (scoreboard_.has_sendable()) send_time = get_send_time();
-  return std::min(
-      {reorder_deadline_, outage_deadline_, probe_deadline_, timeout_deadline_, send_time});
+  return std::min({reorder_deadline_, outage_deadline_, probe_deadline_, timeout_deadline_,
+                   send_time, get_prediction_deadline()});
 }
 
 void Sender::handle_timeout(TimePoint now) {
+  apply_predictions(now);
   if (reorder_deadline_ <= now) {
     congestion::AckSample sample = start_sample(now);
     detect_losses(sample);

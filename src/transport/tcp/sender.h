@@ -6,6 +6,7 @@
 #include <span>
 
 #include "transport/congestion/controller.h"
+#include "transport/tcp/ack_predictor.h"
 #include "transport/tcp/handshake.h"
 #include "transport/tcp/merge_detector.h"
 #include "transport/tcp/mtu_prober.h"
@@ -77,13 +78,29 @@ class Sender {
     scoreboard_.set_state(segment, SegmentState::kLost);
   }
 
+  // If true, new segments may tell the receiver to defer their ACKs. See AckPredictor.
+  void allow_deferred_acks(bool is_allowed);
+  [[nodiscard]] bool is_deferring_acks() const {
+    return may_defer_acks_ && predictor_->is_steady();
+  }
+  // While the oldest segment's ACK is deferred: the send time that the next ACK answers.
+  [[nodiscard]] TimePoint get_ack_request_time() const;
+  // The latest time at which a delivery was assumed. It stands for an answer of the peer.
+  [[nodiscard]] TimePoint get_assumed_ack_time() const {
+    return assumed_offset_ > acked_offset_ ? delivery_.delivery_time : TimePoint{};
+  }
+  [[nodiscard]] bool is_assumed_delivered(const SentSegment& segment) const {
+    return segment.offset < assumed_offset_;
+  }
+
   [[nodiscard]] std::uint64_t get_acked_offset() const { return acked_offset_; }
   [[nodiscard]] std::uint64_t get_sent_offset() const { return sent_offset_; }
   [[nodiscard]] std::uint64_t get_enqueued_offset() const { return enqueued_offset_; }
   [[nodiscard]] std::uint64_t get_max_window() const { return max_window_; }
   [[nodiscard]] std::uint64_t get_bytes_in_flight() const {
+    const std::uint64_t assumed_bytes = assumed_offset_ - std::min(assumed_offset_, acked_offset_);
     return scoreboard_.get_bytes_in_flight() -
-           std::min(scoreboard_.get_bytes_in_flight(), duplicate_ack_bytes_);
+           std::min(scoreboard_.get_bytes_in_flight(), duplicate_ack_bytes_ + assumed_bytes);
   }
   [[nodiscard]] std::uint64_t get_delivered_bytes() const { return delivery_.delivered_bytes; }
   [[nodiscard]] bool is_fin_acked() const { return is_fin_enqueued_ && scoreboard_.empty(); }
@@ -122,7 +139,13 @@ class Sender {
   void verify_sack_correction();
   void discard_sack_state();
   void record_arrival(TimePoint now, TimePoint send_time, std::uint64_t end_offset);
-  void add_rate_sample(AckResult& result);
+  void add_rate_sample(congestion::AckSample& sample,
+                       const std::optional<DeliverySnapshot>& newest_snapshot);
+
+  void select_ack_request(TimePoint now, SentSegment& segment);
+  [[nodiscard]] TimePoint get_prediction_deadline() const;
+  void apply_predictions(TimePoint now);
+  void end_predictions();
 
   [[nodiscard]] bool has_usable_sack() const { return has_sack_ && foreign_blocks_.empty(); }
   // Without SACK, the flight size still includes the losses that this retransmission will reveal.
@@ -166,6 +189,9 @@ class Sender {
   TimePoint last_send_time_;
   DataRange blocking_range_;
 
+  std::unique_ptr<AckPredictor> predictor_;  // Null until allow_deferred_acks(true).
+  std::uint64_t assumed_offset_ = 0;         // The segments below it are assumed to be delivered.
+
   DeliverySnapshot delivery_;
   std::uint64_t application_limited_until_ = 0;  // In delivered bytes; 0 if not limited.
 
@@ -200,6 +226,7 @@ class Sender {
   std::uint8_t reorder_window_multiplier_ = 0;  // 0 until reordering is seen.
   std::uint8_t timeout_count_ = 0;
   bool has_sack_;
+  bool may_defer_acks_ = false;
   bool is_fin_enqueued_ = false;
   bool is_pacing_limited_ = false;
   bool is_probe_due_ = false;  // The next segment ignores the congestion window and pacing.

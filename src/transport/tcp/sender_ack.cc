@@ -24,6 +24,8 @@ struct Sender::AckResult {
   TimePoint prior_rack_send_time;
   std::optional<DeliverySnapshot> newest_snapshot;
   bool has_advanced = false;
+  bool is_requested = false;         // It covers a segment with AckRequest::kImmediate.
+  bool is_deferred = false;          // It covers only segments with AckRequest::kDeferred.
   bool has_filled_hole = false;      // The cumulative ACK covers a segment that was declared lost.
   bool is_newest_ambiguous = false;  // It was retransmitted, and either copy may have arrived.
 };
@@ -56,6 +58,7 @@ bool Sender::handle_ack(TimePoint now, const Ack& ack) {
   AckResult result{.sample = start_sample(now),
                    .echo_time = ack.echo_time,
                    .prior_rack_send_time = rack_send_time_};
+  if (!ack.sack_blocks.empty()) end_predictions();
   apply_cumulative_ack(ack, result);
   apply_sack_blocks(ack, result);
   verify_sack_correction();
@@ -66,9 +69,13 @@ bool Sender::handle_ack(TimePoint now, const Ack& ack) {
 
   // After a timeout, the sample may include an outage in which the ACKs were lost.
   if (result.newest_snapshot && !result.is_newest_ambiguous && !was_timed_out &&
-      (has_usable_sack() || !result.has_filled_hole)) {
+      !result.is_deferred && (has_usable_sack() || !result.has_filled_hole)) {
     result.sample.rtt = now - result.sample.acked_send_time;
     rtt_.add_sample(*result.sample.rtt);
+    if (result.is_requested && acked_offset_ >= predictor_->get_next_offset()) {
+      predictor_->handle_requested_ack(now, *result.sample.rtt, rtt_.get_minimum());
+      if (!predictor_->is_steady()) assumed_offset_ = 0;
+    }
   }
   // The echoed segment has arrived, even if it was a keepalive or a duplicate.
   if (ack.is_pure && !ack.has_signal && ack.echo_time) record_arrival(now, *ack.echo_time, 0);
@@ -81,7 +88,13 @@ bool Sender::handle_ack(TimePoint now, const Ack& ack) {
     first_retransmission_time_ = kNever;
   }
   if (!has_usable_sack()) recover_without_sack(ack, result);
-  add_rate_sample(result);
+  if (result.sample.acked_bytes > 0) {
+    retransmission_credit_ =
+        is_recovery_urgent_ && scoreboard_.has_lost() && has_usable_sack() && !result.has_advanced
+            ? retransmission_credit_ + result.sample.acked_bytes / 2
+            : 0;
+    add_rate_sample(result.sample, result.newest_snapshot);
+  }
   detect_losses(result.sample);
   if (was_timed_out || result.sample.acked_bytes > 0 || result.sample.lost_bytes > 0) {
     finish_sample(result.sample);
@@ -99,10 +112,14 @@ void Sender::apply_cumulative_ack(const Ack& ack, AckResult& result) {
   const bool fills_hole = scoreboard_[0].is_retransmitted;
   acked_offset_ = ack.offset;
   result.has_advanced = true;
+  result.is_deferred = ack.sack_blocks.empty();
   // A partly acknowledged segment stays whole, so that a retransmission repeats it exactly.
   while (!scoreboard_.empty() && scoreboard_[0].get_range().end <= acked_offset_) {
     const SentSegment& segment = scoreboard_[0];
     if (segment.state != SegmentState::kSacked) record_delivery(segment, result);
+    if (predictor_) predictor_->advance(segment);
+    result.is_requested |= segment.ack_request == AckRequest::kImmediate;
+    result.is_deferred &= segment.ack_request == AckRequest::kDeferred;
     // A proxy may split a partial ACK, whose second part then precedes the next retransmission.
     result.has_filled_hole |= segment.is_retransmitted || segment.state == SegmentState::kLost;
     scoreboard_.pop_front();
@@ -200,7 +217,7 @@ void Sender::record_foreign_block(wire::SackBlock block, bool is_first) {
 
 void Sender::record_delivery(const SentSegment& segment, AckResult& result) {
   congestion::AckSample& sample = result.sample;
-  sample.acked_bytes += segment.get_size();
+  if (!segment.is_counted_as_delivered) sample.acked_bytes += segment.get_size();
   merge_detector_.handle_delivery(sample.now, segment, get_mss());
   mtu_prober_.handle_delivery(sample.now, segment.get_size(), segment.first_send_time);
   const bool is_cumulative = segment.get_range().end <= acked_offset_;
@@ -305,18 +322,13 @@ void Sender::recover_without_sack(const Ack& ack, AckResult& result) {
   }
 }
 
-void Sender::add_rate_sample(AckResult& result) {
-  congestion::AckSample& sample = result.sample;
-  if (sample.acked_bytes == 0) return;
+void Sender::add_rate_sample(congestion::AckSample& sample,
+                             const std::optional<DeliverySnapshot>& newest_snapshot) {
   delivery_.delivered_bytes += sample.acked_bytes;
-  retransmission_credit_ =
-      is_recovery_urgent_ && scoreboard_.has_lost() && has_usable_sack() && !result.has_advanced
-          ? retransmission_credit_ + sample.acked_bytes / 2
-          : 0;
   delivery_.delivery_time = sample.now;
   if (delivery_.delivered_bytes > application_limited_until_) application_limited_until_ = 0;
-  if (!result.newest_snapshot) return;
-  const DeliverySnapshot& snapshot = *result.newest_snapshot;
+  if (!newest_snapshot) return;
+  const DeliverySnapshot& snapshot = *newest_snapshot;
   delivery_.delivered_send_time = sample.acked_send_time;
   sample.prior_delivered_bytes = snapshot.delivered_bytes;
   const Duration interval = std::max(sample.acked_send_time - snapshot.delivered_send_time,

@@ -23,6 +23,7 @@ inline constexpr std::size_t kHeaderLengthOffset = 12;
 inline constexpr std::size_t kFlagsOffset = 13;
 inline constexpr std::size_t kWindowOffset = 14;
 inline constexpr std::size_t kChecksumOffset = 16;
+inline constexpr std::size_t kUrgentPointerOffset = 18;
 
 // Offsets from the start of the IP packet.
 struct PacketLayout {

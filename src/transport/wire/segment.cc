@@ -50,7 +50,8 @@ std::size_t write_tcp_header(const Segment& segment, std::uint8_t* header) {
   header[kHeaderLengthOffset] = header_size / 4 << 4;
   header[kFlagsOffset] = segment.flags;
   store_big_endian(header + kWindowOffset, segment.window);
-  store_big_endian<std::uint32_t>(header + kChecksumOffset, 0);  // With the urgent pointer.
+  store_big_endian<std::uint16_t>(header + kChecksumOffset, 0);
+  store_big_endian(header + kUrgentPointerOffset, segment.urgent_pointer);
   return header_size;
 }
 
@@ -82,6 +83,7 @@ ParseStatus parse_packet(Bytes packet, ChecksumMode mode, Segment& segment) {
   segment.ack = load_big_endian<std::uint32_t>(&header[kAckOffset]);
   segment.flags = header[kFlagsOffset];
   segment.window = load_big_endian<std::uint16_t>(&header[kWindowOffset]);
+  segment.urgent_pointer = load_big_endian<std::uint16_t>(&header[kUrgentPointerOffset]);
   parse_options(header.subspan(kTcpHeaderSize), segment.options);
   return ParseStatus::kOk;
 }

@@ -5,6 +5,7 @@
 
 #include "base/address.h"
 #include "base/bytes.h"
+#include "base/time.h"
 #include "transport/wire/options.h"
 
 namespace haul::wire {
@@ -15,6 +16,11 @@ inline constexpr std::uint8_t kRst = 0x04;
 inline constexpr std::uint8_t kPsh = 0x08;
 inline constexpr std::uint8_t kAck = 0x10;
 
+// The urgent pointer of a data segment without URG whose sender needs no ACK for kMaxAckDeferral.
+// With PSH, it marks the ACK that the sender requests for such segments.
+inline constexpr std::uint16_t kDeferredAckMark = 0x6861;
+inline constexpr Duration kMaxAckDeferral = 350ms;
+
 struct Segment {
   SocketAddress source;
   SocketAddress destination;
@@ -22,6 +28,7 @@ struct Segment {
   std::uint32_t ack = 0;
   std::uint8_t flags = 0;
   std::uint16_t window = 0;
+  std::uint16_t urgent_pointer = 0;
   Options options;
   Bytes payload;
   std::uint16_t payload_sum = 0;  // compute_sum(payload), for both the TCP and the DSS checksum.

@@ -122,6 +122,7 @@ void Connection::handle_progress(TimePoint now, const Progress& progress) {
     advance_time_ = now;
   }
   progress_ = progress;
+  stream_->allow_deferred_acks(progress.is_busy);
   // Only whole records are written, so the server awaits more than was sent: the length of its
   // record was altered. The padding completes that record, which then fails.
   if (progress.has_incomplete_record && !has_unconfirmed_bytes()) {

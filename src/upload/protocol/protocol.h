@@ -198,7 +198,7 @@ struct PreferredServers {
 // The authenticated counterpart of the DATA_ACK.
 struct Progress {
   std::uint64_t received_offset = 0;   // Of the stream below TLS.
-  bool is_repeated = false;            // Another follows within 250 ms, as while a handle is open.
+  bool is_repeated = false;            // Another follows within 320 ms, as while a handle is open.
   bool is_blocked = false;             // The server has stopped reading, for flow control.
   bool has_incomplete_record = false;  // The received bytes end inside a TLS record.
   std::uint32_t server_delay_ms = 0;   // How long this pool has waited for the server's storage.

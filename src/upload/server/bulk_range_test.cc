@@ -34,6 +34,21 @@ TEST_F(BulkRangeTest, EachConnectionIsReadAFewTimesASecond) {
   EXPECT_LT(get_time(), 17s);
 }
 
+// Each link delivers 33 segments a second.
+TEST_F(BulkRangeTest, ReceiptsAndCommitsShareThePacketsOfRequestedAcks) {
+  start_two_plain_links();
+  enqueue_file("file", 1'500'000);
+  const auto count_packets = [this] {
+    return servers_[0].endpoint->get_counters()[mptcp::Counter::kPacketsSent];
+  };
+  run_until(6s);
+  const std::uint64_t prior_count = count_packets();
+  run_until(10s);
+  EXPECT_LT((count_packets() - prior_count) / 4, 11);
+  expect_all_saved();
+  EXPECT_LT(find_longest_commit_gap(), 1s);
+}
+
 TEST_F(BulkRangeTest, AFileWithAPriorityIsReadAsItArrives) {
   start_two_plain_links();
   enqueue_file("file", 1'500'000, 1);

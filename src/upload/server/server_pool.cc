@@ -137,7 +137,13 @@ void ServerPool::handle_reply(TimePoint now, const ingest::IngestReply& reply) {
     end_writer(entry, false);
   }
   if (entry.upload.is_final(message)) return end_entry(entry, message);
-  for (const SessionId id : entry.session_ids) append_frame(get_output(id).frames, message);
+  for (const SessionId id : entry.session_ids) {
+    SessionOutput& output = get_output(id);
+    const std::size_t prior_size = output.frames.size();
+    append_frame(output.frames, message);
+    if (std::holds_alternative<Committed>(message))
+      output.commit_frame_size += output.frames.size() - prior_size;
+  }
   finish_step(entry);
 }
 

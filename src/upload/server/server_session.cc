@@ -36,6 +36,11 @@ constexpr Duration kMultipathProgressInterval = 250ms;
 constexpr Duration kStripedProgressInterval = 50ms;
 constexpr Duration kBusyStripedProgressInterval = 100ms;
 static_assert(kBulkReceiptInterval == kMultipathProgressInterval, "see Progress::is_repeated");
+// A truck that defers ACKs requests one within 280 ms, and the receipts follow those.
+constexpr Duration kMinAttachedProgressInterval = 200ms;
+constexpr Duration kMaxAttachedProgressInterval = 320ms;
+// The commit of bulk ranges waits for the next receipt, unless the last one is older than this.
+constexpr Duration kMaxDeferredCommitGap = 750ms;
 // Half of the smallest receive window, so that deferred reads do not limit the sender.
 constexpr std::size_t kMaxDeferredSize = 16 * kKibibyte;
 
@@ -66,9 +71,19 @@ void ServerSession::mark_ready() {
   if (!std::exchange(is_ready_, true)) shard_.ready_sessions.push_back(id_);
 }
 
-void ServerSession::handle_stream_event(TimePoint, mptcp::Stream& stream) {
+void ServerSession::handle_stream_event(TimePoint now, mptcp::Stream& stream) {
+  if (stream.get_ack_request_time() == now) attach_progress_to_ack(now);
   needs_progress_timer_ |= is_authenticated_ && stream.get_readable_size() > 0;
   if (!defer_read(stream)) mark_ready();
+}
+
+// The receipt then shares the packet of that ACK.
+void ServerSession::attach_progress_to_ack(TimePoint now) {
+  if (progress_interval_ < kMultipathProgressInterval) return;
+  const Duration age = now - (progress_deadline_ - *progress_interval_);
+  if (follows_ack_requests_ && age < kMinAttachedProgressInterval) return;
+  expire_progress_timer();
+  follows_ack_requests_ = true;
 }
 
 bool ServerSession::defer_read(const mptcp::Stream& stream) {
@@ -101,9 +116,9 @@ void ServerSession::process(TimePoint now) {
   if (has_input) block_time_ = std::min(block_time_, now);
   if (delayed_report_) deliver_report(now);
   if (documents_ && !has_ended_) documents_->send_documents(output_);
-  if (!has_ended_ && (is_progress_due_ || !output_.empty())) send_progress(now);
+  if (!has_ended_ && (is_progress_due_ || has_urgent_output())) send_progress(now);
   if (has_ended_) return;
-  flush_messages();
+  if (has_urgent_output()) flush_messages();
   if (has_hello_) update_reply_charge(now);
 
   if (const tls::Failure* failure = tls_.get_failure()) return handle_tls_failure(*failure);
@@ -352,7 +367,11 @@ void ServerSession::mark_documents_changed() {
   mark_ready();
 }
 
-void ServerSession::handle_output(const SessionOutput& output) {
+void ServerSession::handle_output(TimePoint now, const SessionOutput& output) {
+  if (output.commit_frame_size > 0 &&
+      now - std::exchange(commit_time_, now) <= kMaxDeferredCommitGap && is_bulk_) {
+    deferred_output_size_ += output.commit_frame_size;
+  }
   output_.insert(output_.end(), output.frames.begin(), output.frames.end());
   receipts_.add_processed_bytes(output.processed_bytes);
   for (const Window& window : output.windows) receipts_.set_window(window);
@@ -367,11 +386,11 @@ void ServerSession::handle_output(const SessionOutput& output) {
   is_progress_due_ |=
       output.is_receipt_urgent || receipts_.is_due() ||
       (awaits_receipt_ && output.processed_bytes > 0) ||
-      (output.is_striped && !is_bulk_ && progress_interval_ == kMultipathProgressInterval);
+      (output.is_striped && !is_bulk_ && progress_interval_ >= kMultipathProgressInterval);
   is_striped_ = output.is_striped;
   needs_progress_timer_ |= has_handles_ || output.processed_bytes > 0;
   // Most outputs only add to the next receipt.
-  if (is_progress_due_ || !output_.empty() || !progress_interval_ || block_time_ != kNever) {
+  if (is_progress_due_ || has_urgent_output() || !progress_interval_ || block_time_ != kNever) {
     mark_ready();
   }
   if (!output.error) return;
@@ -384,14 +403,26 @@ Duration ServerSession::select_progress_interval() const {
   return shard_.is_busy() ? kBusyStripedProgressInterval : kStripedProgressInterval;
 }
 
-std::optional<Duration> ServerSession::take_progress_timer() {
+std::optional<Duration> ServerSession::take_progress_timer(TimePoint now) {
   if (progress_interval_ || !std::exchange(needs_progress_timer_, false)) return std::nullopt;
   progress_interval_ = select_progress_interval();
+  if (follows_ack_requests_ && progress_interval_ == kMultipathProgressInterval)
+    progress_interval_ = kMaxAttachedProgressInterval;
+  progress_deadline_ = now + *progress_interval_;
+  ++shard_.active_session_count;
   return progress_interval_;
 }
 
-void ServerSession::handle_progress_timer() {
+void ServerSession::handle_progress_timer(TimePoint deadline) {
+  if (deadline != progress_deadline_) return;
+  expire_progress_timer();
+  follows_ack_requests_ = false;
+}
+
+void ServerSession::expire_progress_timer() {
+  --shard_.active_session_count;
   progress_interval_.reset();
+  progress_deadline_ = kNever;
   small_message_count_ = 0;
   is_progress_due_ = true;
   mark_ready();
@@ -399,6 +430,7 @@ void ServerSession::handle_progress_timer() {
 
 void ServerSession::send_progress(TimePoint now) {
   is_progress_due_ = awaits_receipt_ = false;
+  deferred_output_size_ = 0;
   const mptcp::StreamStatus status = stream_->get_offsets();
   is_multipath_ = status.is_multipath;
   const std::uint64_t unacked_bytes = count_unacked_bytes(status);
@@ -496,6 +528,7 @@ void ServerSession::queue_message(const ServerMessage& message) {
 }
 
 void ServerSession::flush_messages() {
+  deferred_output_size_ = 0;
   if (!output_.empty()) tls_.write(std::exchange(output_, {}));
 }
 
@@ -552,6 +585,7 @@ void ServerSession::end_for_unread_replies(std::uint64_t limit) {
 
 void ServerSession::end() {
   if (std::exchange(has_ended_, true)) return;
+  if (progress_interval_) expire_progress_timer();
   mark_ready();
   set_reply_charge(0);
   const tls::Failure* failure = tls_.get_failure();

@@ -47,11 +47,12 @@ class ServerSession final : private mptcp::StreamObserver {
   void mark_ready();
   // Advances the handshake, reads what the limits allow and sends the queued replies.
   void process(TimePoint now);
-  void handle_output(const SessionOutput& output);
+  void handle_output(TimePoint now, const SessionOutput& output);
 
   // Once per timer: the delay after which the owner must call handle_progress_timer().
-  std::optional<Duration> take_progress_timer();
-  void handle_progress_timer();
+  // The session ignores a timer that it has replaced.
+  std::optional<Duration> take_progress_timer(TimePoint now);
+  void handle_progress_timer(TimePoint deadline);
   // Once per wait: the owner must call end_memory_wait() when the shard has memory again.
   bool take_memory_wait();
   void end_memory_wait();
@@ -79,6 +80,9 @@ class ServerSession final : private mptcp::StreamObserver {
   void handle_stream_event(TimePoint now, mptcp::Stream& stream) override;
   // Returns true if the unread records are bulk ranges that can wait for the progress timer.
   bool defer_read(const mptcp::Stream& stream);
+  void attach_progress_to_ack(TimePoint now);
+  void expire_progress_timer();
+  [[nodiscard]] bool has_urgent_output() const { return output_.size() > deferred_output_size_; }
   void advance_handshake(TimePoint now);
   void check_incomplete_handshake(TimePoint now);
   void finish_handshake();
@@ -129,12 +133,15 @@ class ServerSession final : private mptcp::StreamObserver {
   TimePoint next_route_time_ = TimePoint::min();
   TimePoint repeat_time_ = kNever;             // From when a promised Progress message is due.
   std::optional<Duration> progress_interval_;  // Of the running timer.
+  TimePoint progress_deadline_ = kNever;       // The same.
+  TimePoint commit_time_;                      // Of the last Committed message.
   TimePoint storage_wait_time_ = kNever;
   TimePoint incomplete_time_ = kNever;  // Since when a message before the Hello has lacked bytes.
   TimePoint block_time_ = kNever;       // Since when flow control has prevented every read.
   TimePoint next_report_time_ = TimePoint::min();
   std::uint32_t deferred_size_ = 0;  // Of the unread records whose headers defer_read() has seen.
-  std::uint32_t small_message_count_ = 0;  // Since the last progress timer.
+  std::uint32_t deferred_output_size_ = 0;  // Of `output_`: commits that wait for a receipt.
+  std::uint32_t small_message_count_ = 0;   // Since the last progress timer.
   bool is_ready_ = false;
   bool is_authenticated_ = false;
   bool has_hello_ = false;
@@ -145,7 +152,8 @@ class ServerSession final : private mptcp::StreamObserver {
   bool is_multipath_ = false;
   bool is_bulk_ = false;  // Of the last Data, until EndBulk.
   bool is_progress_due_ = false;
-  bool awaits_receipt_ = false;  // A due Progress waits for the pool's next output.
+  bool follows_ack_requests_ = false;  // The last timer ended at an ACK that the truck requested.
+  bool awaits_receipt_ = false;        // A due Progress waits for the pool's next output.
   bool needs_progress_timer_ = false;
   bool is_waiting_for_memory_ = false;
   bool has_ended_ = false;

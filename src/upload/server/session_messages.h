@@ -46,7 +46,8 @@ struct SessionInput {
 // What has happened since the session's last output.
 struct SessionOutput {
   SessionId session_id = 0;
-  Buffer frames;  // To be sent at once, before the next receipt.
+  Buffer frames;                      // To be sent at once, before the next receipt.
+  std::size_t commit_frame_size = 0;  // Of the Committed messages in `frames`.
   // For the next receipt.
   std::uint64_t processed_bytes = 0;
   absl::InlinedVector<Window, 1> windows;

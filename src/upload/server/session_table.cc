@@ -49,7 +49,7 @@ class SessionTable::Implementation {
   void queue_output(SessionOutput output) { outputs_.push_back(std::move(output)); }
 
   void process(TimePoint now) {
-    dispatch_outputs();
+    dispatch_outputs(now);
     expire_timers(now);
     admit_handshakes(now);
     if (now >= get_idle_route_time()) redirect_idle_sessions(now);
@@ -103,10 +103,11 @@ class SessionTable::Implementation {
     return session == sessions_.end() ? nullptr : session->second.get();
   }
 
-  void dispatch_outputs() {
+  void dispatch_outputs(TimePoint now) {
     for (const SessionOutput& output : outputs_) {
       shard_.counters.unreleased_bytes -= output.released_bytes;
-      if (ServerSession* session = find_session(output.session_id)) session->handle_output(output);
+      if (ServerSession* session = find_session(output.session_id))
+        session->handle_output(now, output);
     }
     outputs_.clear();
   }
@@ -128,11 +129,10 @@ class SessionTable::Implementation {
           {ErrorCause::kTimeout, fmt::format("the TLS handshake did not finish within {} s",
                                              to_seconds(shard_.config.handshake_timeout))});
     }
-    shard_.active_session_count = 0;
     for (auto& [interval, timers] : progress_timers_) {
-      shard_.active_session_count += timers.size();
-      while (ServerSession* session = pop_expired_timer(now, timers)) {
-        session->handle_progress_timer();
+      for (; get_first_deadline(timers) <= now; timers.pop_front()) {
+        const auto [deadline, id] = timers.front();
+        if (ServerSession* session = find_session(id)) session->handle_progress_timer(deadline);
       }
     }
   }
@@ -179,12 +179,12 @@ class SessionTable::Implementation {
     ServerSession* session = find_session(id);
     if (session == nullptr) return;
     session->process(now);
-    dispatch_outputs();
+    dispatch_outputs(now);
     if (session->has_ended()) {
       sessions_.erase(id);
       return;
     }
-    if (const std::optional<Duration> interval = session->take_progress_timer()) {
+    if (const std::optional<Duration> interval = session->take_progress_timer(now)) {
       progress_timers_[*interval].push_back({now + *interval, id});
     }
     if (session->take_memory_wait()) memory_waiters_.push_back(id);
