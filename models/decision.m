@@ -1,10 +1,13 @@
 -- `hold add` against the deletion of one archived version, while all replicas are restored from a backup or rebuilt.
 -- Executors agree by Paxos on the version's own record. Each write goes to a manifest and then to the index, and is
 -- followed by a read. The index is linearizable between restores (see hold.m), a check merges the manifests (see
--- manifest_streams.m), the executors and the command survive a restore, and a crash is a step that is never taken.
+-- manifest_streams.m), the command survives a restore, and a crash is a step that is never taken.
 const
   RESTORE_LIMIT: 1;
   EXECUTOR_COUNT: 2;
+
+  INDEX_ONLY: false;             -- no manifest has the intent, and the version's bytes are on the disks
+  REPLICA_EXECUTES: false;       -- a restore ends the executors; false also covers their requests in flight
 
   ARCHIVE_HOLD: true;
   ARCHIVE_PREPARE: true;
@@ -74,7 +77,7 @@ ruleset e: Executor do alias executor: executors[e] do
 
   rule "write the intent to a manifest" (executor.phase = PREPARING | executor.phase = ACCEPTING) & may_put(executor.write) ==> begin
     executor.write.has_put := true;
-    if executor.phase = PREPARING ? ARCHIVE_PREPARE : ARCHIVE_ACCEPT then merge_intent(archive, e); end;
+    if !INDEX_ONLY & (executor.phase = PREPARING ? ARCHIVE_PREPARE : ARCHIVE_ACCEPT) then merge_intent(archive, e); end;
   end;
 
   rule "commit the intent" (executor.phase = PREPARING | executor.phase = ACCEPTING) & may_commit(executor.write) ==> begin
@@ -108,6 +111,10 @@ rule "back up" restore_count < RESTORE_LIMIT ==> begin backup := index; end;
 
 rule "restore" restore_count < RESTORE_LIMIT ==> begin
   index := backup; clear backup; is_checked := false; restore_count := restore_count + 1;
+  has_object := has_object | INDEX_ONLY;
+  for e: Executor do
+    if REPLICA_EXECUTES & executors[e].phase != IDLE then executors[e].phase := ENDED; end;
+  end;
 end;
 
 rule "check against the archive" !is_checked ==> begin
