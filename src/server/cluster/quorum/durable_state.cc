@@ -15,6 +15,54 @@ ListRequest make_range_request(const VersionKey& first_key, const VersionKey& la
   return request;
 }
 
+enum class PageCheck : std::uint8_t { kNone, kComplete };
+
+void visit_pages(Context& context, PageCheck check, ListRequest request,
+                 std::optional<VersionKey> last_key, GoalSelector select_goal,
+                 std::function<void(VersionPage&)> visitor, Callback<> callback) {
+  request.limit = storage::kMaxPageSize;
+  auto handle_page = [&context, check, next_request = request, last_key = std::move(last_key),
+                      select_goal, visitor = std::move(visitor),
+                      callback = std::move(callback)](Expected<VersionPage> page) mutable {
+    if (!page) return callback(make_unexpected(page.error()));
+    if (check == PageCheck::kComplete) {
+      if (page->history_error) return callback(make_unexpected(*page->history_error));
+      for (const ListedVersion& version : page->versions) {
+        if (version.write_back_failure)
+          return callback(make_unexpected(*version.write_back_failure));
+      }
+    }
+    next_request.after = page->next;
+    visitor(*page);
+    if (!next_request.after || (last_key && *next_request.after >= *last_key)) return callback({});
+    visit_pages(context, check, std::move(next_request), std::move(last_key),
+                std::move(select_goal), std::move(visitor), std::move(callback));
+  };
+  list_page(context, std::move(request), std::move(select_goal), std::move(handle_page));
+}
+
+void read_versions_by_key(Context& context, PageCheck check, const std::vector<VersionKey>& keys,
+                          Callback<std::vector<ListedVersion>> callback) {
+  const auto versions = std::make_shared<std::vector<ListedVersion>>();
+  for (const VersionKey& key : keys) versions->push_back({key});
+  const auto select_goal = [versions](const VersionKey& key, const UploadState&) {
+    return std::ranges::binary_search(*versions, key, {}, &ListedVersion::key)
+               ? std::optional(SyncGoal::kState)
+               : std::nullopt;
+  };
+  const auto store_versions = [versions](VersionPage& page) {
+    for (ListedVersion& version : page.versions) {
+      std::ranges::lower_bound(*versions, version.key, {}, &ListedVersion::key)->committed =
+          std::move(version.committed);
+    }
+  };
+  visit_pages(context, check, make_range_request(keys.front(), keys.back()), keys.back(),
+              select_goal, store_versions,
+              [versions, callback = std::move(callback)](const Expected<>& result) {
+                callback(result.map([&] { return std::move(*versions); }));
+              });
+}
+
 }  // namespace
 
 void write_durable_state(Context& context, const VersionKey& key, const UploadState& state,
@@ -39,44 +87,18 @@ void write_durable_state(Context& context, const VersionKey& key, const UploadSt
 void visit_checked_pages(Context& context, ListRequest request, std::optional<VersionKey> last_key,
                          GoalSelector select_goal, std::function<void(VersionPage&)> visitor,
                          Callback<> callback) {
-  request.limit = storage::kMaxPageSize;
-  auto handle_page = [&context, next_request = request, last_key = std::move(last_key), select_goal,
-                      visitor = std::move(visitor),
-                      callback = std::move(callback)](Expected<VersionPage> page) mutable {
-    if (!page) return callback(make_unexpected(page.error()));
-    if (page->history_error) return callback(make_unexpected(*page->history_error));
-    for (const ListedVersion& version : page->versions) {
-      if (version.write_back_failure) return callback(make_unexpected(*version.write_back_failure));
-    }
-    next_request.after = page->next;
-    visitor(*page);
-    if (!next_request.after || (last_key && *next_request.after >= *last_key)) return callback({});
-    visit_checked_pages(context, std::move(next_request), std::move(last_key),
-                        std::move(select_goal), std::move(visitor), std::move(callback));
-  };
-  list_page(context, std::move(request), std::move(select_goal), std::move(handle_page));
+  visit_pages(context, PageCheck::kComplete, std::move(request), std::move(last_key),
+              std::move(select_goal), std::move(visitor), std::move(callback));
 }
 
 void read_checked_versions(Context& context, const std::vector<VersionKey>& keys,
                            Callback<std::vector<ListedVersion>> callback) {
-  const auto versions = std::make_shared<std::vector<ListedVersion>>();
-  for (const VersionKey& key : keys) versions->push_back({key});
-  const auto select_goal = [versions](const VersionKey& key, const UploadState&) {
-    return std::ranges::binary_search(*versions, key, {}, &ListedVersion::key)
-               ? std::optional(SyncGoal::kState)
-               : std::nullopt;
-  };
-  const auto store_versions = [versions](VersionPage& page) {
-    for (ListedVersion& version : page.versions) {
-      std::ranges::lower_bound(*versions, version.key, {}, &ListedVersion::key)->committed =
-          std::move(version.committed);
-    }
-  };
-  visit_checked_pages(context, make_range_request(keys.front(), keys.back()), keys.back(),
-                      select_goal, store_versions,
-                      [versions, callback = std::move(callback)](const Expected<>& result) {
-                        callback(result.map([&] { return std::move(*versions); }));
-                      });
+  read_versions_by_key(context, PageCheck::kComplete, keys, std::move(callback));
+}
+
+void read_unchecked_versions(Context& context, const std::vector<VersionKey>& keys,
+                             Callback<std::vector<ListedVersion>> callback) {
+  read_versions_by_key(context, PageCheck::kNone, keys, std::move(callback));
 }
 
 void read_checked_names(Context& context, const VersionKey& first_key, VersionKey last_key,

@@ -19,6 +19,9 @@ void visit_checked_pages(Context& context, ListRequest request, std::optional<Ve
 // Returns the versions of `keys`, which ascend and have one truck, in that order.
 void read_checked_versions(Context& context, const std::vector<VersionKey>& keys,
                            Callback<std::vector<ListedVersion>> callback);
+// The same, but it accepts an incomplete history and a state that only one replica has.
+void read_unchecked_versions(Context& context, const std::vector<VersionKey>& keys,
+                             Callback<std::vector<ListedVersion>> callback);
 // Returns at least the versions from the name of `first_key` to that of `last_key`, of one truck.
 void read_checked_names(Context& context, const VersionKey& first_key, VersionKey last_key,
                         Callback<std::vector<ListedVersion>> callback);
