@@ -7,6 +7,7 @@
 #include "admin/client/fleet_status.h"
 #include "admin/client/groups.h"
 #include "admin/client/retrieval.h"
+#include "admin/client/truck_pages.h"
 #include "base/file.h"
 #include "base/text.h"
 #include "cli/admin_options.h"

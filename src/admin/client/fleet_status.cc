@@ -6,6 +6,7 @@
 
 #include "admin/client/groups.h"
 #include "admin/client/json_fields.h"
+#include "admin/client/truck_pages.h"
 #include "base/text.h"
 
 namespace haul::admin {
@@ -82,26 +83,28 @@ std::string format_fleet_row(const Json& truck) {
 Expected<> write_fleet_status(Client& client, const TrucksRequest& request, bool is_json,
                               const OutputWriter& write) {
   const std::optional<std::string>& truck = request.truck;
-  std::string text =
+  std::string heading =
       is_json ? ""
               : fmt::format(kFleetRow, "TRUCK", "LAST CONTACT", "AGENT", "FLEET CONFIGURATION",
                             "TRUCK CONFIGURATION", "CERTIFICATE", "THIS MONTH");
   bool is_complete = true;
-  HAUL_TRY(visit_trucks(client, request, [&](const Json& page) -> Expected<> {
+  const auto format_truck = [is_json](const Json& entry) {
+    return is_json ? dump_json(entry) + '\n' : format_fleet_row(entry);
+  };
+  const auto write_page = [&](const Json& page, std::string_view text) -> Expected<> {
     is_complete &= is_page_complete(page);
     const Json& unreachable_servers = page.at("unreachable_servers");
     if (!unreachable_servers.empty()) {
       fmt::print(stderr, "the servers {} do not answer\n", dump_json(unreachable_servers));
     }
-    if (truck && request.selector.empty() && page.at("trucks").empty()) {
+    if (truck && request.selector.empty() && text.empty()) {
       return make_error(unreachable_servers.empty() && is_complete ? ErrorCause::kNotFound
                                                                    : ErrorCause::kUnavailable,
                         "no server that answers has heard from truck '{}'", *truck);
     }
-    for (const Json& entry : page.at("trucks"))
-      text += is_json ? dump_json(entry) + '\n' : format_fleet_row(entry);
-    return write(std::exchange(text, {}));
-  }));
+    return write(heading.empty() ? text : std::exchange(heading, {}).append(text));
+  };
+  HAUL_TRY(format_trucks(client, request, format_truck, write_page));
   if (is_complete) {
     warn_about_stopped_rollouts(client);
     return {};

@@ -5,6 +5,7 @@
 #include <nlohmann/json.hpp>
 
 #include "admin/client/json_fields.h"
+#include "admin/client/truck_pages.h"
 #include "base/text.h"
 
 namespace haul::admin {
@@ -128,23 +129,6 @@ std::string format_truck_row(const Json& truck, tls::UnixTime now) {
 
 }  // namespace
 
-Expected<> visit_trucks(Client& client, TrucksRequest request,
-                        const Client::ResponseReader& read_page) {
-  for (bool has_next_page = true; has_next_page;) {
-    const auto response = client.send_request("GET", kTrucksPath, to_parameters(request));
-    HAUL_TRY(Client::read_json(response, [&](const Json& page) {
-      for (const Json& server : page.at("unreachable_servers"))
-        request.skipped_servers.insert(server);
-      has_next_page = !page.at("next_cursor").is_null();
-      if (has_next_page) request.cursor = page.at("next_cursor");
-      return read_page(page);
-    }));
-  }
-  return {};
-}
-
-bool is_page_complete(const Json& page) { return page.at("complete"); }
-
 Expected<> write_status(Client& client, bool is_json, const OutputWriter& write) {
   TrucksRequest request;
   tls::UnixTime now = 0;
@@ -157,20 +141,20 @@ Expected<> write_status(Client& client, bool is_json, const OutputWriter& write)
     }
     return write(is_json ? format_server_json(status) : format_server_text(status));
   }));
-  const char* separator = "";
-  Expected<> result = visit_trucks(client, std::move(request), [&](const Json& page) -> Expected<> {
+  bool needs_separator = !is_json;
+  const auto format_truck = [is_json, now](const Json& truck) {
+    return is_json ? ',' + dump_json(truck) : format_truck_row(truck, now);
+  };
+  const auto write_page = [&](const Json& page, std::string_view text) -> Expected<> {
     may_omit_trucks = false;
     if (const Json& servers = page.at("unreachable_servers"); !servers.empty()) {
       return make_error(ErrorCause::kUnavailable, "server {:?} stopped answering",
                         servers.front().get<std::string>());
     }
-    std::string text;
-    for (const Json& truck : page.at("trucks")) {
-      text +=
-          is_json ? std::exchange(separator, ",") + dump_json(truck) : format_truck_row(truck, now);
-    }
+    if (!text.empty() && !std::exchange(needs_separator, true)) text.remove_prefix(1);
     return write(text);
-  });
+  };
+  Expected<> result = format_trucks(client, std::move(request), format_truck, write_page);
   if (!result && !(may_omit_trucks && result.error().cause == ErrorCause::kUnavailable))
     return result;
   return write(is_json ? "]}\n" : "");

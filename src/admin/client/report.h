@@ -24,10 +24,4 @@ Expected<> write_new_completions(Client& client, ListRequest request,
 // A summary and a table of trucks, or one JSON object.
 Expected<> write_status(Client& client, bool is_json, const OutputWriter& write);
 
-// Passes each page of trucks to `read_page`. A server that does not answer is not asked again.
-Expected<> visit_trucks(Client& client, TrucksRequest request,
-                        const Client::ResponseReader& read_page);
-// False if a page of trucks may lack a truck or its latest report.
-bool is_page_complete(const Json& page);
-
 }  // namespace haul::admin

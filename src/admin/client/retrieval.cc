@@ -6,6 +6,7 @@
 
 #include "admin/client/client_pool.h"
 #include "admin/client/json_fields.h"
+#include "admin/client/truck_pages.h"
 #include "base/text.h"
 #include "base/time.h"
 #include "server/api/fleet_requests.h"

@@ -3,7 +3,7 @@
 #include <absl/strings/ascii.h>
 #include <absl/time/clock.h>
 
-#include "admin/client/report.h"
+#include "admin/client/truck_pages.h"
 #include "admin/console/fleet_monitor.h"
 #include "admin/console/request_guard.h"
 #include "base/random.h"

@@ -5,7 +5,7 @@
 #include <deque>
 #include <future>
 
-#include "admin/client/report.h"
+#include "admin/client/truck_pages.h"
 #include "base/time.h"
 
 namespace haul::console {

@@ -216,10 +216,11 @@ server::HttpResponse make_json_response(const ServerStatus& status) {
 
 server::HttpResponse make_json_response(const FleetPage& page) {
   JsonWriter json;
-  json.add_objects("trucks", page.page.trucks, add_truck);
   json.add_text_or_null("next_cursor", page.page.next.value_or(""));
   json.add_texts("unreachable_servers", page.unreachable_servers);
   json.add_flag("complete", page.is_complete);
+  // Last, so that a client can request the next page before it has parsed them.
+  json.add_objects("trucks", page.page.trucks, add_truck);
   return json.finish_response();
 }
 

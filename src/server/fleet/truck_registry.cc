@@ -60,6 +60,44 @@ void merge_truck_status(admin::TruckStatus& merged, admin::TruckStatus truck, tl
   merged.report = std::move(truck.report);
 }
 
+// The servers usually store equal bytes for a truck, which are then decoded once.
+admin::TruckPage merge_truck_pages(std::span<const EncodedTruckPage> pages, tls::UnixTime now) {
+  struct Source {
+    std::string_view name;
+    const Buffer* status = nullptr;
+    std::uint32_t connection_count = 0;
+  };
+  admin::TruckPage result;
+  std::vector<Source> sources;
+  for (const EncodedTruckPage& page : pages) {
+    if (page.next && (!result.next || *page.next < *result.next)) result.next = page.next;
+    result.fleet_configuration_version =
+        std::max(result.fleet_configuration_version, page.fleet_configuration_version);
+    const std::size_t count =
+        std::min({page.trucks.size(), page.names.size(), page.connection_counts.size()});
+    for (std::size_t index = 0; index < count; ++index)
+      sources.push_back({page.names[index], &page.trucks[index], page.connection_counts[index]});
+  }
+  std::ranges::stable_sort(sources, {}, &Source::name);
+  result.trucks.reserve(std::min(sources.size(), TruckRegistry::kPageSize));
+  const Buffer* previous_status = nullptr;
+  for (const Source& source : sources) {
+    if (result.next && source.name > *result.next) break;
+    if (previous_status == nullptr || *previous_status != *source.status) {
+      auto truck = decode_tagged<admin::TruckStatus>(Bytes(*source.status));
+      if (!truck) continue;
+      previous_status = source.status;
+      if (!result.trucks.empty() && result.trucks.back().name == source.name) {
+        merge_truck_status(result.trucks.back(), std::move(*truck), now);
+      } else {
+        result.trucks.push_back(std::move(*truck));
+      }
+    }
+    result.trucks.back().connection_count += source.connection_count;
+  }
+  return result;
+}
+
 void TruckRegistry::merge_truck(admin::TruckStatus truck, bool is_own_contact) {
   if (entries_.size() >= kMaxTruckCount && !entries_.contains(truck.name)) return;
   Entry& entry = entries_[truck.name];
@@ -164,19 +202,15 @@ bool TruckRegistry::is_revoked(const admin::TruckStatus& truck) const {
                                                    .key_hash = truck.certificate_key_hash});
 }
 
+void TruckRegistry::append_entry(EncodedTruckPage& page, const std::string& name,
+                                 const Entry& entry) {
+  page.trucks.push_back(entry.encoded_status);
+  page.names.push_back(name);
+  page.connection_counts.push_back(entry.connection_count);
+}
+
 admin::TruckPage TruckRegistry::list_trucks(const std::string& after, std::size_t limit) const {
-  admin::TruckPage page;
-  limit = std::clamp<std::size_t>(limit, 1, kPageSize);
-  const std::lock_guard lock(mutex_);
-  page.fleet_configuration_version = fleet_configuration_version_;
-  auto entry = entries_.upper_bound(after);
-  for (std::size_t size = 0;
-       entry != entries_.end() && page.trucks.size() < limit && size < kMaxPageBytes; ++entry) {
-    size += entry->second.encoded_status.size();
-    page.trucks.push_back(decode_entry(entry->second));
-  }
-  if (entry != entries_.end()) page.next = page.trucks.back().name;
-  return page;
+  return merge_truck_pages(std::array{list_encoded_trucks(after, limit)}, read_time_ms() / 1000);
 }
 
 admin::TruckPage TruckRegistry::find_truck(const std::string& name) const {
@@ -186,19 +220,35 @@ admin::TruckPage TruckRegistry::find_truck(const std::string& name) const {
                                  : admin::TruckPage{{decode_entry(entry->second)}};
 }
 
-admin::TruckPage TruckRegistry::find_trucks(const std::vector<std::string>& names) const {
-  admin::TruckPage page;
+EncodedTruckPage TruckRegistry::list_encoded_trucks(const std::string& after,
+                                                    std::size_t limit) const {
+  EncodedTruckPage page;
+  limit = std::clamp<std::size_t>(limit, 1, kPageSize);
+  const std::lock_guard lock(mutex_);
+  page.fleet_configuration_version = fleet_configuration_version_;
+  auto entry = entries_.upper_bound(after);
+  for (std::size_t size = 0;
+       entry != entries_.end() && page.trucks.size() < limit && size < kMaxPageBytes; ++entry) {
+    size += entry->second.encoded_status.size();
+    append_entry(page, entry->first, entry->second);
+  }
+  if (entry != entries_.end()) page.next = page.names.back();
+  return page;
+}
+
+EncodedTruckPage TruckRegistry::find_encoded_trucks(const std::vector<std::string>& names) const {
+  EncodedTruckPage page;
   std::size_t size = 0;
   const std::lock_guard lock(mutex_);
   for (const std::string& name : names) {
     const auto entry = entries_.find(name);
     if (entry == entries_.end()) continue;
     if (size >= kMaxPageBytes) {
-      page.next = page.trucks.back().name;
+      page.next = page.names.back();
       break;
     }
     size += entry->second.encoded_status.size();
-    page.trucks.push_back(decode_entry(entry->second));
+    append_entry(page, entry->first, entry->second);
   }
   return page;
 }

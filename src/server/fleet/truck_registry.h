@@ -19,6 +19,20 @@ bool is_plausible_version(std::uint64_t version, tls::UnixTime now);
 // Combines two servers' knowledge of one truck, in any order. Adds their connections.
 void merge_truck_status(admin::TruckStatus& merged, admin::TruckStatus truck, tls::UnixTime now);
 
+// A page of trucks as the registry stores them. Its encoding also decodes as an admin::TruckPage,
+// without the connections.
+struct EncodedTruckPage {
+  std::vector<Buffer> trucks;  // Each is an admin::TruckStatus.
+  std::optional<std::string> next;
+  std::uint64_t fleet_configuration_version = 0;
+  std::vector<std::string> names;
+  std::vector<std::uint32_t> connection_counts;
+  HAUL_FIELDS(trucks, next, fleet_configuration_version, names, connection_counts)
+};
+
+// Ends where the first of the pages ends, because that server may know more trucks after it.
+admin::TruckPage merge_truck_pages(std::span<const EncodedTruckPage> pages, tls::UnixTime now);
+
 // Thread-safe.
 class TruckRegistry {
  public:
@@ -47,10 +61,12 @@ class TruckRegistry {
   // Up to `limit` trucks, and at most kPageSize, whose names follow `after`.
   [[nodiscard]] admin::TruckPage list_trucks(const std::string& after,
                                              std::size_t limit = kPageSize) const;
+  [[nodiscard]] EncodedTruckPage list_encoded_trucks(const std::string& after,
+                                                     std::size_t limit) const;
   // A page with that truck, or an empty one.
   [[nodiscard]] admin::TruckPage find_truck(const std::string& name) const;
   // `names` ascend. The page may end before the last.
-  [[nodiscard]] admin::TruckPage find_trucks(const std::vector<std::string>& names) const;
+  [[nodiscard]] EncodedTruckPage find_encoded_trucks(const std::vector<std::string>& names) const;
   // Up to kPageSize trucks that have contacted this server since they were last returned.
   std::vector<admin::TruckStatus> take_changed_trucks();
   [[nodiscard]] std::size_t get_truck_count() const;
@@ -72,6 +88,7 @@ class TruckRegistry {
     upload::ReportStamp highest_stamp;  // Of its reports and listings.
   };
 
+  static void append_entry(EncodedTruckPage& page, const std::string& name, const Entry& entry);
   // The caller holds the mutex.
   void merge_truck(admin::TruckStatus truck, bool is_own_contact);
   static admin::TruckStatus decode_entry(const Entry& entry);

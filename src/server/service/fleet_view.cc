@@ -19,30 +19,10 @@ admin::ServerSummary summarize_status(const admin::ServerStatus& status) {
           .free_bytes = admin::get_metric_value(status.metrics, "disk_free_bytes")};
 }
 
-admin::TruckPage read_page(const TruckRegistry& trucks, const TrucksQuery& query) {
-  if (!query.names.empty()) return trucks.find_trucks(query.names);
-  return query.truck ? trucks.find_truck(*query.truck)
-                     : trucks.list_trucks(query.after, query.limit);
-}
-
-// Ends where the first of the pages ends, because that server may know more trucks after it.
-admin::TruckPage merge_pages(std::vector<admin::TruckPage> pages, tls::UnixTime now) {
-  admin::TruckPage result;
-  for (const admin::TruckPage& page : pages) {
-    if (page.next && (!result.next || *page.next < *result.next)) result.next = page.next;
-    result.fleet_configuration_version =
-        std::max(result.fleet_configuration_version, page.fleet_configuration_version);
-  }
-  std::map<std::string, admin::TruckStatus> trucks;
-  for (admin::TruckPage& page : pages) {
-    for (admin::TruckStatus& truck : page.trucks) {
-      if (result.next && truck.name > *result.next) break;
-      admin::TruckStatus& merged = trucks[truck.name];
-      merge_truck_status(merged, std::move(truck), now);
-    }
-  }
-  for (auto& [name, truck] : trucks) result.trucks.push_back(std::move(truck));
-  return result;
+EncodedTruckPage read_page(const TruckRegistry& trucks, const TrucksQuery& query) {
+  if (!query.names.empty()) return trucks.find_encoded_trucks(query.names);
+  return query.truck ? trucks.find_encoded_trucks({*query.truck})
+                     : trucks.list_encoded_trucks(query.after, query.limit);
 }
 
 }  // namespace
@@ -95,7 +75,7 @@ void FleetView::query_servers(const admin::TrucksRequest& request,
   const std::uint32_t limit = std::clamp(kMergedPageSize / (1 + servers.size()), kMinServerPageSize,
                                          TruckRegistry::kPageSize);
   TrucksQuery query{request.cursor, limit, request.truck};
-  admin::TruckPage selection_end;
+  EncodedTruckPage selection_end;
   if (!request.selector.empty()) {
     const fleet::GroupIndex& groups = orders_.get_groups();
     if (!request.truck) {
@@ -111,19 +91,20 @@ void FleetView::query_servers(const admin::TrucksRequest& request,
   }
   auto handle_answers = [this, names, servers, query, selection_end,
                          callback = std::move(callback)](const cluster::QueryAnswers& answers) {
-    std::vector<admin::TruckPage> pages{read_page(trucks_, query), selection_end};
+    std::vector<EncodedTruckPage> pages{selection_end};
+    pages.push_back(read_page(trucks_, query));
     admin::FleetPage result;
     std::set<std::string> silent_servers;
     if (names) silent_servers.insert(names->begin(), names->end());
     for (const std::string& server : servers) {
-      if (auto page = decode_answer<admin::TruckPage>(answers, server)) {
+      if (auto page = decode_answer<EncodedTruckPage>(answers, server)) {
         pages.push_back(std::move(*page));
         silent_servers.erase(server);
       } else {
         result.unreachable_servers.push_back(server);
       }
     }
-    result.page = annotate_page(merge_pages(std::move(pages), trucks_.read_time_ms() / 1000));
+    result.page = annotate_page(merge_truck_pages(pages, trucks_.read_time_ms() / 1000));
     result.is_complete =
         names && (silent_servers.size() < 2 || !peers_.has_replica_majority(silent_servers));
     callback(std::move(result));

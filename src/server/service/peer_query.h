@@ -17,7 +17,7 @@ struct SummaryQuery {
   HAUL_FIELDS()
 };
 
-// Answered with admin::TruckPage.
+// Answered with EncodedTruckPage.
 struct TrucksQuery {
   std::string after;
   std::uint32_t limit = 0;
