@@ -61,6 +61,15 @@ paths:
                   positions: {type: array, items: {type: string}, description: Only with changed_since.}
                   root_numbers: {type: object, additionalProperties: {type: integer}, description: "Likewise, by truck."}
         default: {$ref: "#/components/responses/Error"}
+    delete:
+      operationId: removeBatch
+      summary: As removeUploads, for up to 2,000 versions of one truck
+      description: >-
+        name, upload_id and any completion_sequence occur once for each version. The other
+        parameters of removeUploads apply to all.
+      responses:
+        "200": {$ref: "#/components/responses/Batch"}
+        default: {$ref: "#/components/responses/Error"}
   /v1/upload:
     parameters:
       - $ref: "#/components/parameters/truck"
@@ -347,6 +356,13 @@ paths:
             application/json:
               schema: {$ref: "#/components/schemas/Request"}
         default: {$ref: "#/components/responses/Error"}
+  /v1/requests/batch:
+    post:
+      operationId: createRequests
+      summary: As createRequest, with the parameter truck up to 2,000 times
+      responses:
+        "200": {$ref: "#/components/responses/Batch"}
+        default: {$ref: "#/components/responses/Error"}
   /v1/request:
     parameters:
       - $ref: "#/components/parameters/truck"
@@ -597,6 +613,15 @@ components:
         Haul-Sha256: {schema: {type: string}, description: Of the whole version if it is complete.}
       content:
         application/octet-stream: {}
+    Batch:
+      description: For each element in order, its own response or its error, which has a cause.
+      content:
+        application/json:
+          schema:
+            type: object
+            required: [results]
+            properties:
+              results: {type: array, items: {type: object}}
     Error:
       description: >-
         400 or 416 invalid_argument, 403 permission_denied, 404 not_found, 422 limit_exceeded,

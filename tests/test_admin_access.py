@@ -62,7 +62,7 @@ def test_dispatcher_reads_and_requests_and_changes_nothing_else(testbed):
     assert {(method, path) for method, path in CHANGING_OPERATIONS
             if send_request(server, path, method=method, role="dispatcher")[0].status != 403} == {
         ("POST", "/v1/requests"), ("DELETE", "/v1/request"), ("POST", "/v1/spool/refresh"),
-        ("POST", "/v1/holds")}
+        ("POST", "/v1/requests/batch"), ("POST", "/v1/holds")}
     assert list_uploads(server) == [upload]
 
 

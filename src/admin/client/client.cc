@@ -6,6 +6,7 @@
 #include <nlohmann/json.hpp>
 
 #include "admin/client/json_fields.h"
+#include "base/text.h"
 #include "os/curl/easy_handle.h"
 #include "server/api/responses.h"
 
@@ -53,6 +54,15 @@ Expected<> read_entry(const Json& upload, catalog::CatalogEntry& entry) {
   entry.ordinal.value = upload.at("sequence");
   if (!upload.at("export_key").is_null()) entry.export_key = upload.at("export_key");
   return {};
+}
+
+Expected<catalog::RemoveResult> read_removal(const Expected<std::string>& response) {
+  catalog::RemoveResult result;
+  HAUL_TRY(Client::read_json(response, [&](const Json& removal) -> Expected<> {
+    removal.at("kept_export_keys").get_to(result.kept_keys);
+    return {};
+  }));
+  return result;
 }
 
 }  // namespace
@@ -185,6 +195,24 @@ Expected<std::string> Client::send_request(const char* method, std::string_view 
   return connection_->send_request(method, path, parameters, nullptr, body);
 }
 
+std::vector<Expected<std::string>> Client::send_batch(const char* method, std::string_view path,
+                                                      const QueryParameters& parameters,
+                                                      std::size_t count) {
+  std::vector<Expected<std::string>> responses;
+  const Expected<> result =
+      read_json(send_request(method, path, parameters), [&](const Json& batch) {
+        for (std::size_t index = 0; index < count; ++index) {
+          const Json& element = batch.at("results").at(index);
+          responses.emplace_back(dump_json(element));
+          if (element.contains("cause"))
+            responses.back() = make_unexpected(parse_error_response(kHttpOk, *responses.back()));
+        }
+        return Expected<>();
+      });
+  if (!result) responses.assign(count, make_unexpected(result.error()));
+  return responses;
+}
+
 Expected<> Client::read_json(const Expected<std::string>& response, const ResponseReader& read) {
   HAUL_TRY(response);
   try {
@@ -246,13 +274,15 @@ Expected<catalog::LockReport> Client::check_locks(const upload::VersionKey& key)
 }
 
 Expected<catalog::RemoveResult> Client::remove_versions(const catalog::RemoveQuery& query) {
-  catalog::RemoveResult result;
-  HAUL_TRY(read_json(send_request("DELETE", kUploadPath, to_parameters(query)),
-                     [&](const Json& response) -> Expected<> {
-                       response.at("kept_export_keys").get_to(result.kept_keys);
-                       return {};
-                     }));
-  return result;
+  return read_removal(send_request("DELETE", kUploadPath, to_parameters(query)));
+}
+
+std::vector<Expected<catalog::RemoveResult>> Client::remove_batch(
+    std::span<const catalog::RemoveQuery> queries) {
+  std::vector<Expected<catalog::RemoveResult>> results;
+  std::ranges::transform(send_batch("DELETE", kUploadsPath, to_parameters(queries), queries.size()),
+                         std::back_inserter(results), read_removal);
+  return results;
 }
 
 Expected<> Client::check_readiness() {

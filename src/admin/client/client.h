@@ -12,6 +12,9 @@ namespace haul::admin {
 
 using Json = nlohmann::ordered_json;
 
+// Of the elements of a batch. With the other parameters, it is below the limit on a header.
+inline constexpr std::size_t kMaxBatchQuerySize = 48 * kKibibyte;
+
 // Keeps its connection between calls. A server that is unreachable, or silent for 15 s, is
 // kUnavailable; a refused certificate is kPermissionDenied. Not thread-safe.
 class Client {
@@ -39,6 +42,10 @@ class Client {
   Expected<std::string> send_request(const char* method, std::string_view path,
                                      const QueryParameters& parameters,
                                      const std::string& body = "");
+  // Returns the response to each of the `count` elements of a batch.
+  std::vector<Expected<std::string>> send_batch(const char* method, std::string_view path,
+                                                const QueryParameters& parameters,
+                                                std::size_t count);
   // Passes the JSON of `response`, a result of send_request(), to `read`.
   static Expected<> read_json(const Expected<std::string>& response, const ResponseReader& read);
 
@@ -55,6 +62,9 @@ class Client {
                                    bool is_seal_compared = false);
   Expected<catalog::LockReport> check_locks(const upload::VersionKey& key);
   Expected<catalog::RemoveResult> remove_versions(const catalog::RemoveQuery& query);
+  // `queries` is as for to_parameters().
+  std::vector<Expected<catalog::RemoveResult>> remove_batch(
+      std::span<const catalog::RemoveQuery> queries);
   // Fails with the cause if the server is not ready.
   Expected<> check_readiness();
 

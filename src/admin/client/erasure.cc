@@ -4,11 +4,10 @@
 #include <fmt/ranges.h>
 
 #include <atomic>
-#include <deque>
 #include <nlohmann/json.hpp>
 #include <set>
-#include <thread>
 
+#include "admin/client/client_pool.h"
 #include "admin/client/policy.h"
 #include "base/text.h"
 
@@ -19,6 +18,7 @@ using catalog::CatalogEntry;
 using catalog::LockStatus;
 
 constexpr std::size_t kConnectionCount = 64;
+constexpr std::size_t kBatchCount = 128;
 // After this many temporary failures in a row, the server or its archive is probably down.
 // Versions that have bytes only on the servers count separately: a full disk still removes those.
 constexpr int kMaxConsecutiveFailureCount = 16;
@@ -54,6 +54,35 @@ struct Removal {
   std::optional<Expected<catalog::RemoveResult>> result;  // Empty if it was not attempted.
   catalog::LockReport locks;                              // Only in a dry run.
 };
+
+using Batch = std::vector<Removal*>;
+
+bool has_local_bytes(const CatalogEntry& entry) {
+  return !entry.is_removed && entry.export_key.empty() && entry.committed_offset > 0;
+}
+
+// Each has one truck, and one value of has_local_bytes().
+std::vector<Batch> make_batches(std::vector<Removal>& removals) {
+  constexpr std::size_t kElementOverhead = 100;
+  constexpr std::size_t kEscapedByteSize = 3;
+  std::vector<Batch> batches;
+  for (const bool is_local : {true, false}) {
+    std::size_t query_size = kMaxBatchQuerySize;
+    for (Removal& removal : removals) {
+      const upload::VersionKey& key = removal.entry.key;
+      if (has_local_bytes(removal.entry) != is_local) continue;
+      const std::size_t size = kElementOverhead + kEscapedByteSize * key.name.size();
+      if (query_size + size > kMaxBatchQuerySize || batches.back().size() == kBatchCount ||
+          batches.back().front()->entry.key.truck != key.truck) {
+        batches.emplace_back();
+        query_size = 0;
+      }
+      query_size += size;
+      batches.back().push_back(&removal);
+    }
+  }
+  return batches;
+}
 
 class Erasure {
  public:
@@ -163,21 +192,16 @@ class Erasure {
   }
 
   void run_removals(std::vector<Removal>& removals) {
-    while (clients_.size() < std::min(kConnectionCount, removals.size())) {
-      clients_.push_back(client_);
-    }
-    std::atomic<std::size_t> next_index = 0;
-    std::vector<std::jthread> threads;
-    threads.reserve(clients_.size());
-    for (Client& client : clients_) {
-      threads.emplace_back([&] {
-        for (std::size_t index = 0; (index = next_index++) < removals.size();) {
-          if (request_.is_dry_run)
-            removals[index].locks = check_locks(client, removals[index].entry);
-          removals[index].result = remove_version(client, removals[index].entry);
-        }
+    if (request_.is_dry_run) {
+      return pool_.run_jobs(removals.size(), [&](Client& client, std::size_t index) {
+        removals[index].locks = check_locks(client, removals[index].entry);
+        removals[index].result = catalog::RemoveResult{};
       });
     }
+    const std::vector<Batch> batches = make_batches(removals);
+    pool_.run_jobs(batches.size(), [&](Client& client, std::size_t index) {
+      remove_batch(client, batches[index]);
+    });
   }
 
   catalog::LockReport check_locks(Client& client, const CatalogEntry& entry) {
@@ -189,22 +213,26 @@ class Erasure {
     return report.value_or(catalog::LockReport{LockStatus::kUnknown});
   }
 
-  std::optional<Expected<catalog::RemoveResult>> remove_version(Client& client,
-                                                                const CatalogEntry& entry) {
-    if (request_.is_dry_run) return catalog::RemoveResult{};
-    const bool has_local_bytes =
-        !entry.is_removed && entry.export_key.empty() && entry.committed_offset > 0;
-    FailureRun& failures = has_local_bytes ? local_failures_ : other_failures_;
-    if (failures.is_stopped) return std::nullopt;
-    catalog::RemoveQuery query{.filter = make_exact_query(entry.key).filter,
-                               .includes_hidden = true,
-                               .age_limit = make_age_limit()};
-    // A version that was saved again since the list is no longer old, however late this arrives.
-    if (query.age_limit) query.completion_sequence = entry.completion_sequence;
-    Expected<catalog::RemoveResult> result = client.remove_versions(query);
-    failures.count_result(result);
-    if (!result && result.error().cause == ErrorCause::kNotFound) return std::nullopt;
-    return result;
+  void remove_batch(Client& client, const Batch& batch) {
+    FailureRun& failures =
+        has_local_bytes(batch.front()->entry) ? local_failures_ : other_failures_;
+    if (failures.is_stopped) return;
+    const std::optional<catalog::AgeLimit> age_limit = make_age_limit();
+    std::vector<catalog::RemoveQuery> queries;
+    for (const Removal* removal : batch) {
+      queries.push_back({.filter = make_exact_query(removal->entry.key).filter,
+                         .includes_hidden = true,
+                         .age_limit = age_limit});
+      // A version that was saved again since the list is no longer old, however late this arrives.
+      if (age_limit) queries.back().completion_sequence = removal->entry.completion_sequence;
+    }
+    std::vector<Expected<catalog::RemoveResult>> results = client.remove_batch(queries);
+    for (std::size_t index = 0; index < batch.size(); ++index) {
+      Expected<catalog::RemoveResult>& result = results[index];
+      failures.count_result(result);
+      if (result || result.error().cause != ErrorCause::kNotFound)
+        batch[index]->result = std::move(result);
+    }
   }
 
   // Returns its output.
@@ -306,7 +334,7 @@ class Erasure {
   const OutputWriter& write_;
   absl::Time server_time_;            // Of the latest page.
   std::vector<catalog::Hold> holds_;  // Only in a dry run.
-  std::deque<Client> clients_;
+  ClientPool pool_{client_, kConnectionCount};
   FailureRun local_failures_;
   FailureRun other_failures_;
   std::atomic<bool> is_lock_unsupported_ = false;

@@ -12,8 +12,6 @@ namespace haul::admin {
 namespace {
 
 constexpr std::string_view kGroupRow = "{:32}  {:>7}  {}\n";
-// Of the trucks. With the labels, it stays below the server's limit on a header.
-constexpr std::size_t kMaxQuerySize = 48 * kKibibyte;
 constexpr std::size_t kMinBatchCount = 16;
 
 Expected<> visit_groups(Client& client, const std::function<void(const Json& group)>& visit) {
@@ -54,7 +52,7 @@ Expected<> change_labels(Client& client, const std::vector<std::string>& trucks,
     for (const std::string& label : labels) parameters.emplace("label", label);
     std::size_t count = 0;
     for (std::size_t size = 0;
-         count < std::min(batch_count, remaining.size()) && size < kMaxQuerySize; ++count) {
+         count < std::min(batch_count, remaining.size()) && size < kMaxBatchQuerySize; ++count) {
       size += server::format_query({{"truck", remaining[count]}}).size() + 1;
       parameters.emplace("truck", remaining[count]);
     }

@@ -23,6 +23,11 @@ constexpr Duration kPollIntervalPerRequest = 2ms;
 constexpr std::size_t kPollsPerReport = 8;
 constexpr std::size_t kMaxRequestedTruckCount = 20'000;
 constexpr std::size_t kConnectionCount = 32;
+// The servers rewrite up to 256 files for a batch, within a timeout of 2 s. The first batch
+// measures their disks.
+constexpr std::size_t kMinBatchCount = 32;
+constexpr std::size_t kDocumentFileCount = 256;
+constexpr Duration kBatchDuration = 1s;
 constexpr Duration kListingPollInterval = 1s;
 // For a new listing, and for a server that fails while a request is awaited.
 constexpr Duration kWaitTimeout = 60s;
@@ -125,6 +130,32 @@ Expected<> read_request(const Expected<std::string>& response, TruckRequest& req
     if (!request.is_open()) request.result = check_request_result(state);
     return Expected<>();
   });
+}
+
+void send_requests(Client& client, const QueryParameters& parameters,
+                   std::span<TruckRequest> requests) {
+  for (std::size_t batch_count = kMinBatchCount; !requests.empty();) {
+    QueryParameters batch = parameters;
+    std::size_t count = 0;
+    for (std::size_t size = 0;
+         count < std::min(batch_count, requests.size()) && size < kMaxBatchQuerySize; ++count) {
+      size += server::format_query({{"truck", requests[count].truck}}).size() + 1;
+      batch.emplace("truck", requests[count].truck);
+    }
+    const Clock::time_point start_time = Clock::now();
+    const auto responses = client.send_batch("POST", kRequestBatchPath, batch, count);
+    for (std::size_t index = 0; index < count; ++index)
+      requests[index].result = read_request(responses[index], requests[index]);
+    requests = requests.subspan(count);
+    if (!responses.front() && responses.front().error().cause == ErrorCause::kUnavailable) break;
+    const auto file_count = static_cast<std::size_t>(
+        std::min(count, kDocumentFileCount) * kBatchDuration / (Clock::now() - start_time + 1ms));
+    batch_count =
+        file_count >= kDocumentFileCount ? kMaxBatchCount : std::max(file_count, kMinBatchCount);
+  }
+  for (TruckRequest& request : requests)
+    request.result =
+        make_error(ErrorCause::kUnavailable, "not sent, since the server is unavailable");
 }
 
 void poll_request(Client& client, TruckRequest& request, bool reads_report) {
@@ -237,22 +268,8 @@ Expected<> create_requests(Client& client, const std::vector<std::string>& truck
     HAUL_TRY(parse_new_request(truck_parameters));
     requests.push_back({truck});
   }
+  send_requests(client, parameters, requests);
   ClientPool pool(client, kConnectionCount);
-  std::atomic<std::size_t> outage_count = 0;
-  pool.run_jobs(requests.size(), [&](Client& worker, std::size_t index) {
-    TruckRequest& request = requests[index];
-    if (outage_count >= kConnectionCount) {
-      request.result =
-          make_error(ErrorCause::kUnavailable, "not sent, since the server is unavailable");
-      return;
-    }
-    QueryParameters truck_parameters = parameters;
-    truck_parameters.emplace("truck", request.truck);
-    request.result =
-        read_request(worker.send_request("POST", kRequestsPath, truck_parameters), request);
-    outage_count +=
-        !request.result && request.result.error().cause == ErrorCause::kUnavailable ? 1 : 0;
-  });
   for (std::size_t round = 1;; ++round) {
     std::vector<TruckRequest*> open_requests;
     for (TruckRequest& request : requests) {

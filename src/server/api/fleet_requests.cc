@@ -62,6 +62,15 @@ Expected<RequestRecord> parse_new_request(QueryParameters parameters) {
   return record;
 }
 
+Expected<std::vector<RequestRecord>> parse_request_batch(QueryParameters parameters) {
+  std::set<std::string> trucks;
+  for (const auto& [name, value] : parameters) {
+    if (name == "truck" && !trucks.insert(value).second)
+      return make_error(ErrorCause::kInvalidArgument, "truck {:?} is repeated", value);
+  }
+  return parse_batch(std::move(parameters), {"truck"}, parse_new_request);
+}
+
 Expected<RequestKey> parse_request_key(QueryParameters parameters) {
   RequestKey key;
   ParameterReader reader(std::move(parameters));

@@ -9,6 +9,7 @@ namespace haul::admin {
 inline constexpr std::string_view kSpoolPath = "/v1/spool";
 inline constexpr std::string_view kSpoolRefreshPath = "/v1/spool/refresh";
 inline constexpr std::string_view kRequestsPath = "/v1/requests";
+inline constexpr std::string_view kRequestBatchPath = "/v1/requests/batch";
 inline constexpr std::string_view kRequestPath = "/v1/request";
 inline constexpr std::string_view kConfigurationPath = "/v1/configuration";
 inline constexpr std::string_view kCertificatesPath = "/v1/certificates";
@@ -28,6 +29,7 @@ Expected<std::string> parse_truck_parameter(QueryParameters parameters, bool is_
 Expected<ListRequest> parse_spool_query(QueryParameters parameters);
 // Sets only `truck`, and `request` without its id.
 Expected<RequestRecord> parse_new_request(QueryParameters parameters);
+Expected<std::vector<RequestRecord>> parse_request_batch(QueryParameters parameters);
 Expected<RequestKey> parse_request_key(QueryParameters parameters);
 Expected<RequestsQuery> parse_requests_query(QueryParameters parameters);
 

@@ -40,6 +40,12 @@ server::HttpResponse make_json_response(const RequestRecord& record) {
   return json.finish_response();
 }
 
+server::HttpResponse make_json_response(const std::vector<Expected<RequestRecord>>& results) {
+  JsonWriter json;
+  json.add_results(results, add_request);
+  return json.finish_response();
+}
+
 server::HttpResponse make_json_response(const RequestPage& page) {
   JsonWriter json;
   json.add_objects("requests", page.requests, add_request);

@@ -54,6 +54,15 @@ class JsonWriter {
     writer_.EndArray();
   }
 
+  void add_error(const Error& error);
+  // The array "results", whose objects have either the members of a value or those of an error.
+  template <typename Value, typename Function>
+  void add_results(const std::vector<Expected<Value>>& results, Function add_members) {
+    add_objects("results", results, [&](JsonWriter& json, const Expected<Value>& result) {
+      result ? add_members(json, *result) : json.add_error(result.error());
+    });
+  }
+
   server::HttpResponse finish_response(unsigned status = 200);
 
  private:

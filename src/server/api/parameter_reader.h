@@ -3,7 +3,7 @@
 
 #include <absl/strings/numbers.h>
 
-#include "server/api/http_message.h"
+#include "server/api/requests.h"
 
 namespace haul::admin {
 
@@ -14,6 +14,38 @@ inline Expected<std::string> parse_text(std::string_view text) { return std::str
 inline Expected<bool> parse_flag(std::string_view text) {
   if (bool value = false; absl::SimpleAtob(std::string(text), &value)) return value;
   return make_error(ErrorCause::kInvalidArgument, "{:?} is neither true nor false", text);
+}
+
+// Splits the parameters of a batch into those of its elements, and parses each. The first of
+// `element_names` occurs once for each element, and the others as often or never.
+template <typename Value>
+Expected<std::vector<Value>> parse_batch(QueryParameters parameters,
+                                         std::initializer_list<std::string_view> element_names,
+                                         Expected<Value> (*parse_element)(QueryParameters)) {
+  const std::size_t count = parameters.count(*element_names.begin());
+  if (count == 0 || count > kMaxBatchCount) {
+    return make_error(ErrorCause::kInvalidArgument, "parameter {:?}: it must occur 1 to {} times",
+                      *element_names.begin(), kMaxBatchCount);
+  }
+  std::vector<QueryParameters> elements(count);
+  for (const std::string_view name : element_names) {
+    if (!parameters.contains(name)) continue;
+    if (parameters.count(name) != count) {
+      return make_error(ErrorCause::kInvalidArgument,
+                        "parameter {:?}: it must occur as often as {:?}", name,
+                        *element_names.begin());
+    }
+    for (QueryParameters& element : elements)
+      element.insert(parameters.extract(parameters.lower_bound(name)));
+  }
+  std::vector<Value> values;
+  for (QueryParameters& element : elements) {
+    element.insert(parameters.begin(), parameters.end());
+    Expected<Value> value = parse_element(std::move(element));
+    HAUL_TRY(value);
+    values.push_back(std::move(*value));
+  }
+  return values;
 }
 
 // Consumes parameters and keeps the first error.

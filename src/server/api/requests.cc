@@ -20,6 +20,9 @@ namespace {
 constexpr std::int64_t kMinUnixSeconds = 100'000'000;
 constexpr std::int64_t kMaxUnixSeconds = 9'000'000'000;
 
+const std::initializer_list<std::string_view> kRemoveElementNames{"name", "upload_id",
+                                                                  "completion_sequence"};
+
 struct Cursor : upload::VersionKey {
   std::uint64_t page_id = 0;
   HAUL_FIELDS(truck, name, upload_id, page_id)
@@ -192,6 +195,12 @@ Expected<catalog::RemoveQuery> parse_remove_query(QueryParameters parameters) {
                     "a removal needs the parameter sha256 or upload_id");
 }
 
+Expected<std::vector<catalog::RemoveQuery>> parse_remove_batch(QueryParameters parameters) {
+  if (!parameters.contains("upload_id"))
+    return make_error(ErrorCause::kInvalidArgument, "parameter \"upload_id\": it is required");
+  return parse_batch(std::move(parameters), kRemoveElementNames, parse_remove_query);
+}
+
 QueryParameters to_parameters(const TrucksRequest& request) {
   QueryParameters parameters{{"cursor", request.cursor}};
   if (request.truck) parameters.emplace("truck", *request.truck);
@@ -245,6 +254,17 @@ QueryParameters to_parameters(const catalog::RemoveQuery& query) {
       parameters.emplace("before", format_unix_seconds(*limit->before_unix_seconds));
     }
     if (limit->trusts_dates) parameters.emplace("trust_dates", "true");
+  }
+  return parameters;
+}
+
+QueryParameters to_parameters(std::span<const catalog::RemoveQuery> queries) {
+  QueryParameters parameters = to_parameters(queries.front());
+  for (const catalog::RemoveQuery& query : queries.subspan(1)) {
+    for (auto& [name, value] : to_parameters(query)) {
+      if (std::ranges::count(kRemoveElementNames, name) > 0)
+        parameters.emplace(name, std::move(value));
+    }
   }
   return parameters;
 }

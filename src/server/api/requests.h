@@ -12,6 +12,7 @@ namespace haul::admin {
 
 inline constexpr std::string_view kStatusPath = "/v1/status";
 inline constexpr std::string_view kTrucksPath = "/v1/trucks";
+inline constexpr std::size_t kMaxBatchCount = 2000;  // Of the elements of one request.
 inline constexpr std::string_view kUploadsPath = "/v1/uploads";
 inline constexpr std::string_view kUploadPath = "/v1/upload";
 inline constexpr std::string_view kLockPath = "/v1/upload/lock";
@@ -53,12 +54,15 @@ Expected<ListRequest> parse_list_request(QueryParameters parameters);
 Expected<catalog::VersionQuery> parse_version_query(QueryParameters parameters);
 Expected<ContentRequest> parse_content_request(QueryParameters parameters);
 Expected<catalog::RemoveQuery> parse_remove_query(QueryParameters parameters);
+Expected<std::vector<catalog::RemoveQuery>> parse_remove_batch(QueryParameters parameters);
 
 QueryParameters to_parameters(const TrucksRequest& request);
 QueryParameters to_parameters(const ListRequest& request);
 QueryParameters to_parameters(const catalog::VersionQuery& query);
 QueryParameters to_parameters(const ContentRequest& request);
 QueryParameters to_parameters(const catalog::RemoveQuery& query);
+// The queries differ only in the name, the upload id and the completion sequence.
+QueryParameters to_parameters(std::span<const catalog::RemoveQuery> queries);
 
 std::string format_cursor(const upload::VersionKey& key, std::uint64_t page_id = 0);
 // "SERVER-INCARNATION-SEQUENCE", in hexadecimal. The parameter `changed_since` joins them with

@@ -73,6 +73,10 @@ void add_upload(JsonWriter& json, const catalog::CatalogEntry& entry) {
   if (entry.proven_age.count() > 0) json.add_number("proven_age_ms", entry.proven_age.count());
 }
 
+void add_removal(JsonWriter& json, const catalog::RemoveResult& result) {
+  json.add_texts("kept_export_keys", result.kept_keys);
+}
+
 void add_member(JsonWriter& json, const MemberStatus& member) {
   const std::optional<ServerSummary>& summary = member.summary;
   json.add_text("name", member.name);
@@ -250,7 +254,14 @@ server::HttpResponse make_json_response(const UploadPage& page) {
 
 server::HttpResponse make_json_response(const catalog::RemoveResult& result) {
   JsonWriter json;
-  json.add_texts("kept_export_keys", result.kept_keys);
+  add_removal(json, result);
+  return json.finish_response();
+}
+
+server::HttpResponse make_json_response(
+    const std::vector<Expected<catalog::RemoveResult>>& results) {
+  JsonWriter json;
+  json.add_results(results, add_removal);
   return json.finish_response();
 }
 
@@ -261,12 +272,15 @@ server::HttpResponse make_json_response(const catalog::LockReport& report) {
   return json.finish_response();
 }
 
+void JsonWriter::add_error(const Error& error) {
+  add_text("cause", find_error_mapping(error).name);
+  add_text("message", error.message);
+}
+
 server::HttpResponse make_error_response(const Error& error) {
-  const ErrorMapping& mapping = find_error_mapping(error);
   JsonWriter json;
-  json.add_text("cause", mapping.name);
-  json.add_text("message", error.message);
-  return json.finish_response(mapping.status);
+  json.add_error(error);
+  return json.finish_response(find_error_mapping(error).status);
 }
 
 Error parse_error_response(long status, std::string_view body) {

@@ -25,6 +25,10 @@ server::HttpResponse make_json_response(const Configuration& configuration);
 server::HttpResponse make_json_response(const SpoolReport& report);
 server::HttpResponse make_json_response(const ListingOrder& order);
 server::HttpResponse make_json_response(const CertificateDelivery& delivery);
+// "results" has each element's value or error.
+server::HttpResponse make_json_response(
+    const std::vector<Expected<catalog::RemoveResult>>& results);
+server::HttpResponse make_json_response(const std::vector<Expected<RequestRecord>>& results);
 server::HttpResponse make_error_response(const Error& error);
 
 // The inverse of make_error_response(). Only a body that names the cause gives kNotFound.

@@ -148,6 +148,10 @@ class Catalog {
   // After a failure either step may have happened; repeat the call to finish it. A version that is
   // held, or has a locked object, stays, and the call fails with kPermissionDenied.
   virtual void remove_versions(RemoveQuery query, Callback<RemoveResult> callback) = 0;
+  // The result of remove_versions() for each query. All have an upload id, and differ only in it,
+  // the name and the completion sequence.
+  virtual void remove_batch(std::vector<RemoveQuery> queries,
+                            Callback<std::vector<Expected<RemoveResult>>> callback) = 0;
   virtual void check_locks(upload::VersionKey key, Callback<LockReport> callback) = 0;
 };
 

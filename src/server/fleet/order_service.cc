@@ -47,25 +47,41 @@ void OrderService::read_requests(const std::string& key_prefix, Callback<absl::T
 }
 
 void OrderService::create_request(RequestRecord record, Callback<RequestRecord> callback) {
+  create_requests({std::move(record)}, [callback = std::move(callback)](const auto& results) {
+    callback(results ? results->front() : make_unexpected(results.error()));
+  });
+}
+
+void OrderService::create_requests(std::vector<RequestRecord> records,
+                                   Callback<std::vector<Expected<RequestRecord>>> callback) {
   const Expected<absl::Time> time = read_agreed_time();
   if (!time) return callback(make_unexpected(time.error()));
   const absl::Time now = *time;
-  record.creation_unix_seconds = absl::ToUnixSeconds(now);
-  record.expiry_unix_seconds = record.creation_unix_seconds + kRequestLifetimeSeconds;
-  record.request.id =
-      (static_cast<std::uint64_t>(absl::ToUnixMillis(now)) << kRequestIdRandomBitCount) +
-      random_.draw_below(1 << kRequestIdRandomBitCount);
-  const std::size_t open_count = std::ranges::count_if(
-      table_.list_documents(make_request_prefix(record.truck)), [&](const DocumentPtr& document) {
-        const std::optional<RequestRecord> other = parse_request_document(*document);
-        return other && other->is_open(record.creation_unix_seconds);
-      });
-  if (open_count >= upload::kMaxOpenRequestCount) {
-    return callback(make_error(ErrorCause::kLimitExceeded,
-                               "truck {:?} has {} open requests, which is the limit; cancel some",
-                               record.truck, open_count));
+  std::vector<Expected<RequestRecord>> results;
+  std::vector<Document> documents;
+  for (RequestRecord& record : records) {
+    record.creation_unix_seconds = absl::ToUnixSeconds(now);
+    record.expiry_unix_seconds = record.creation_unix_seconds + kRequestLifetimeSeconds;
+    record.request.id =
+        (static_cast<std::uint64_t>(absl::ToUnixMillis(now)) << kRequestIdRandomBitCount) +
+        random_.draw_below(1 << kRequestIdRandomBitCount);
+    const std::size_t open_count = std::ranges::count_if(
+        table_.list_documents(make_request_prefix(record.truck)), [&](const DocumentPtr& document) {
+          const std::optional<RequestRecord> other = parse_request_document(*document);
+          return other && other->is_open(record.creation_unix_seconds);
+        });
+    if (open_count >= upload::kMaxOpenRequestCount) {
+      results.emplace_back(
+          make_error(ErrorCause::kLimitExceeded,
+                     "truck {:?} has {} open requests, which is the limit; cancel some",
+                     record.truck, open_count));
+      continue;
+    }
+    documents.push_back(make_request_document(record));
+    results.emplace_back(std::move(record));
   }
-  write_orders({make_request_document(record)}, bind_value(std::move(callback), record));
+  if (documents.empty()) return callback(std::move(results));
+  write_orders(std::move(documents), bind_value(std::move(callback), std::move(results)));
 }
 
 void OrderService::find_request(const admin::RequestKey& key, Callback<RequestRecord> callback) {

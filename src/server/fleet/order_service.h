@@ -40,6 +40,9 @@ class OrderService {
 
   // Assigns the id and the times.
   void create_request(admin::RequestRecord record, Callback<admin::RequestRecord> callback);
+  // One write for distinct trucks. A truck at its limit does not stop the others.
+  void create_requests(std::vector<admin::RequestRecord> records,
+                       Callback<std::vector<Expected<admin::RequestRecord>>> callback);
   void find_request(const admin::RequestKey& key, Callback<admin::RequestRecord> callback);
   void cancel_request(const admin::RequestKey& key, Callback<admin::RequestRecord> callback);
   void list_requests(const admin::RequestsQuery& query, Callback<admin::RequestPage> callback);

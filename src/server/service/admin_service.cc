@@ -46,6 +46,12 @@ Expected<> check_change_delay(const HttpRequest& request) {
                     to_seconds(delay));
 }
 
+void log_removal(const HttpRequest& request, const catalog::RemoveQuery& query) {
+  spdlog::info("operator {:?} requests the removal of {}{}", request.client->name,
+               catalog::describe_filter(query.filter),
+               query.keep_exported ? ", keeping its exported objects" : "");
+}
+
 }  // namespace
 
 AdminService::AdminService(catalog::Catalog& catalog, const FleetView& fleet,
@@ -67,6 +73,7 @@ AdminService::AdminService(catalog::Catalog& catalog, const FleetView& fleet,
       {"GET", admin::kContentPath, std::bind_front(&AdminService::get_content, this)},
       {"GET", admin::kLockPath, std::bind_front(&AdminService::check_locks, this)},
       {"DELETE", admin::kUploadPath, std::bind_front(&AdminService::remove_upload, this)},
+      {"DELETE", admin::kUploadsPath, std::bind_front(&AdminService::remove_batch, this)},
   };
 }
 
@@ -216,10 +223,18 @@ Expected<> AdminService::check_locks(const Exchange& exchange) {
 Expected<> AdminService::remove_upload(const Exchange& exchange) {
   const auto query = admin::parse_remove_query(exchange.parameters);
   HAUL_TRY(query);
-  spdlog::info("operator {:?} requests the removal of {}{}", exchange.request.client->name,
-               catalog::describe_filter(query->filter),
-               query->keep_exported ? ", keeping its exported objects" : "");
+  log_removal(exchange.request, *query);
   catalog_.remove_versions(*query, make_json_responder<catalog::RemoveResult>(exchange.respond));
+  return {};
+}
+
+Expected<> AdminService::remove_batch(const Exchange& exchange) {
+  auto queries = admin::parse_remove_batch(exchange.parameters);
+  HAUL_TRY(queries);
+  for (const catalog::RemoveQuery& query : *queries) log_removal(exchange.request, query);
+  catalog_.remove_batch(
+      std::move(*queries),
+      make_json_responder<std::vector<Expected<catalog::RemoveResult>>>(exchange.respond));
   return {};
 }
 

@@ -68,6 +68,7 @@ class AdminService {
   Expected<> get_content(const Exchange& exchange);
   Expected<> check_locks(const Exchange& exchange);
   Expected<> remove_upload(const Exchange& exchange);
+  Expected<> remove_batch(const Exchange& exchange);
 
   void read_block(const catalog::CatalogEntry& entry, std::uint64_t offset, BlockCallback callback);
 

@@ -52,6 +52,11 @@ class MemoryCatalog final : public catalog::Catalog {
                        catalog::Callback<catalog::RemoveResult> callback) override {
     callback(make_error(ErrorCause::kUnavailable, "unavailable"));
   }
+  void remove_batch(
+      std::vector<catalog::RemoveQuery> /*queries*/,
+      catalog::Callback<std::vector<Expected<catalog::RemoveResult>>> callback) override {
+    callback(make_error(ErrorCause::kUnavailable, "unavailable"));
+  }
   void check_locks(upload::VersionKey /*key*/,
                    catalog::Callback<catalog::LockReport> callback) override {
     callback(catalog::LockReport{});

@@ -43,6 +43,13 @@ Expected<std::vector<tls::VerifiedCertificate>> verify_truck_certificates(
   return certificates;
 }
 
+std::string describe_operator(const HttpRequest& request) {
+  const auto user = request.headers.find(admin::kUserHeader);
+  if (user == request.headers.end()) return request.client->name;
+  return fmt::format("{} via {}", user->second.substr(0, admin::kMaxUserSize),
+                     request.client->name);
+}
+
 }  // namespace
 
 FleetRoutes::FleetRoutes(AdminService& admin, fleet::OrderService& orders,
@@ -66,6 +73,8 @@ FleetRoutes::FleetRoutes(AdminService& admin, fleet::OrderService& orders,
             /*allows_dispatcher=*/true);
   add_route("GET", admin::kRequestsPath, &FleetRoutes::list_requests);
   add_route("POST", admin::kRequestsPath, &FleetRoutes::create_request, /*allows_dispatcher=*/true);
+  add_route("POST", admin::kRequestBatchPath, &FleetRoutes::create_requests,
+            /*allows_dispatcher=*/true);
   add_route("GET", admin::kRequestPath, &FleetRoutes::get_request);
   add_route("DELETE", admin::kRequestPath, &FleetRoutes::cancel_request,
             /*allows_dispatcher=*/true);
@@ -123,14 +132,20 @@ Expected<> FleetRoutes::list_requests(const Exchange& exchange) {
 Expected<> FleetRoutes::create_request(const Exchange& exchange) {
   auto record = admin::parse_new_request(exchange.parameters);
   HAUL_TRY(record);
-  record->operator_name = exchange.request.client->name;
-  if (const auto user = exchange.request.headers.find(admin::kUserHeader);
-      user != exchange.request.headers.end()) {
-    record->operator_name = fmt::format("{} via {}", user->second.substr(0, admin::kMaxUserSize),
-                                        record->operator_name);
-  }
+  record->operator_name = describe_operator(exchange.request);
   orders_.create_request(*record,
                          admin_.make_json_responder<admin::RequestRecord>(exchange.respond));
+  return {};
+}
+
+Expected<> FleetRoutes::create_requests(const Exchange& exchange) {
+  auto records = admin::parse_request_batch(exchange.parameters);
+  HAUL_TRY(records);
+  for (admin::RequestRecord& record : *records)
+    record.operator_name = describe_operator(exchange.request);
+  orders_.create_requests(
+      std::move(*records),
+      admin_.make_json_responder<std::vector<Expected<admin::RequestRecord>>>(exchange.respond));
   return {};
 }
 

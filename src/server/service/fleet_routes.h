@@ -23,6 +23,7 @@ class FleetRoutes {
   Expected<> refresh_spool(const Exchange& exchange);
   Expected<> list_requests(const Exchange& exchange);
   Expected<> create_request(const Exchange& exchange);
+  Expected<> create_requests(const Exchange& exchange);
   Expected<> get_request(const Exchange& exchange);
   Expected<> cancel_request(const Exchange& exchange);
   Expected<> get_configuration(const Exchange& exchange);

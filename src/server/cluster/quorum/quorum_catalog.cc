@@ -233,6 +233,14 @@ void QuorumCatalog::remove_versions(catalog::RemoveQuery query,
   });
 }
 
+void QuorumCatalog::remove_batch(std::vector<catalog::RemoveQuery> queries,
+                                 Callback<std::vector<Expected<catalog::RemoveResult>>> callback) {
+  context_.post_event(
+      [this, queries = std::move(queries), callback = std::move(callback)]() mutable {
+        run_removal_batch(context_, std::move(queries), std::move(callback));
+      });
+}
+
 void QuorumCatalog::check_locks(VersionKey key, Callback<catalog::LockReport> callback) {
   context_.post_event([this, key = std::move(key), callback = std::move(callback)] {
     if (context_.archive == nullptr) return callback(catalog::LockReport{});

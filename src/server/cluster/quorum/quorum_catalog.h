@@ -17,6 +17,8 @@ class QuorumCatalog final : public catalog::Catalog {
   void list_uploads(catalog::ListQuery query, Callback<catalog::ListPage> callback) override;
   void remove_versions(catalog::RemoveQuery query,
                        Callback<catalog::RemoveResult> callback) override;
+  void remove_batch(std::vector<catalog::RemoveQuery> queries,
+                    Callback<std::vector<Expected<catalog::RemoveResult>>> callback) override;
   void check_locks(VersionKey key, Callback<catalog::LockReport> callback) override;
   // See catalog::Coordinator.
   void read_versions(VersionKey key, std::optional<Sha256Digest> sha256,

@@ -2,18 +2,21 @@
 
 #include "server/cluster/core/wall_clocks.h"
 #include "server/cluster/quorum/deletion.h"
+#include "server/cluster/quorum/durable_state.h"
+#include "server/cluster/quorum/join.h"
 
 namespace haul::cluster {
 namespace {
 
 class Removal : public std::enable_shared_from_this<Removal> {
  public:
-  Removal(Context& context, catalog::RemoveQuery query, std::uint64_t rules_revision,
-          Callback<catalog::RemoveResult> callback)
-      : context_(context),
-        query_(std::move(query)),
-        rules_revision_(rules_revision),
-        callback_(std::move(callback)) {}
+  Removal(Context& context, catalog::RemoveQuery query, std::uint64_t rules_revision)
+      : context_(context), query_(std::move(query)), rules_revision_(rules_revision) {}
+
+  void start(Callback<catalog::RemoveResult> callback) {
+    callback_ = std::move(callback);
+    read_versions();
+  }
 
   void read_versions() {
     const auto select_goal = [filter = query_.filter](const VersionKey& key,
@@ -24,6 +27,15 @@ class Removal : public std::enable_shared_from_this<Removal> {
     };
     list_versions(context_, query_.filter.truck, query_.filter.name, select_goal,
                   std::bind_front(&Removal::handle_versions, shared_from_this()), scope_);
+  }
+
+  // True if read_versions() would find `version` and delete it without a further step.
+  [[nodiscard]] bool selects_at_once(const ListedVersion& version) const {
+    const UploadState& state = version.committed.state;
+    return state.latest_attempt.is_set() && (state.is_live() || query_.includes_hidden) &&
+           query_.filter.matches(catalog::make_catalog_entry(version.key, state, 0)) &&
+           meets_conditions(version) && !needs_fence(version) &&
+           (context_.archive != nullptr || !has_deletable_object(state));
   }
 
  private:
@@ -131,12 +143,82 @@ class Removal : public std::enable_shared_from_this<Removal> {
   std::map<VersionKey, storage::Attempt> fences_;
 };
 
+class RemovalBatch : public std::enable_shared_from_this<RemovalBatch> {
+ public:
+  RemovalBatch(Context& context, std::vector<catalog::RemoveQuery> queries,
+               Callback<DeletionResults> callback)
+      : context_(context),
+        results_(queries.size()),
+        callback_(std::move(callback)),
+        keeps_objects_(queries.front().keep_exported) {
+    for (catalog::RemoveQuery& query : queries) {
+      const std::size_t index = removals_.size();
+      const catalog::VersionFilter& filter = query.filter;
+      indexes_.try_emplace({filter.truck, filter.name, filter.upload_id.value()}, index);
+      removals_.push_back(
+          std::make_shared<Removal>(context, std::move(query), /*rules_revision=*/0));
+    }
+  }
+
+  void read_versions() {
+    std::vector<VersionKey> keys;
+    for (const auto& [key, index] : indexes_) keys.push_back(key);
+    read_unchecked_versions(context_, keys,
+                            std::bind_front(&RemovalBatch::handle_versions, shared_from_this()));
+  }
+
+ private:
+  void handle_versions(Expected<std::vector<ListedVersion>> versions) {
+    if (!versions) return callback_(make_unexpected(versions.error()));
+    std::vector<ListedVersion> batch;
+    std::vector<std::size_t> batch_indexes;
+    for (ListedVersion& version : *versions) {
+      const std::size_t index = indexes_.at(version.key);
+      if (!removals_[index]->selects_at_once(version)) continue;
+      removals_[index].reset();
+      batch.push_back(std::move(version));
+      batch_indexes.push_back(index);
+    }
+    const auto start_step = [&](std::size_t index, const std::function<void()>& finish_step) {
+      if (index < removals_.size()) return start_single_removal(index, finish_step);
+      delete_versions(context_, std::move(batch), {.keeps_objects = keeps_objects_},
+                      [this, batch_indexes, finish_step](const DeletionResults& results) {
+                        for (std::size_t rank = 0; rank < results.size(); ++rank)
+                          results_[batch_indexes[rank]] = results[rank];
+                        finish_step();
+                      });
+    };
+    Join::run_steps(context_, removals_.size() + (batch.empty() ? 0 : 1), start_step,
+                    [self = shared_from_this()] { self->callback_(std::move(self->results_)); });
+  }
+
+  void start_single_removal(std::size_t index, const std::function<void()>& finish_step) {
+    if (!removals_[index]) return finish_step();
+    std::exchange(removals_[index], nullptr)
+        ->start([this, index, finish_step](Expected<catalog::RemoveResult> result) {
+          results_[index] = std::move(result);
+          finish_step();
+        });
+  }
+
+  Context& context_;
+  DeletionResults results_;
+  Callback<DeletionResults> callback_;
+  const bool keeps_objects_;
+  std::map<VersionKey, std::size_t> indexes_;  // Of the first query of each version.
+  std::vector<std::shared_ptr<Removal>> removals_;
+};
+
 }  // namespace
 
 void run_removal(Context& context, catalog::RemoveQuery query,
                  Callback<catalog::RemoveResult> callback, std::uint64_t rules_revision) {
-  std::make_shared<Removal>(context, std::move(query), rules_revision, std::move(callback))
-      ->read_versions();
+  std::make_shared<Removal>(context, std::move(query), rules_revision)->start(std::move(callback));
+}
+
+void run_removal_batch(Context& context, std::vector<catalog::RemoveQuery> queries,
+                       Callback<DeletionResults> callback) {
+  std::make_shared<RemovalBatch>(context, std::move(queries), std::move(callback))->read_versions();
 }
 
 }  // namespace haul::cluster

@@ -10,4 +10,8 @@ namespace haul::cluster {
 void run_removal(Context& context, catalog::RemoveQuery query,
                  Callback<catalog::RemoveResult> callback, std::uint64_t rules_revision = 0);
 
+// See catalog::Catalog::remove_batch(). The versions that need no fence share one deletion.
+void run_removal_batch(Context& context, std::vector<catalog::RemoveQuery> queries,
+                       Callback<std::vector<Expected<catalog::RemoveResult>>> callback);
+
 }  // namespace haul::cluster
