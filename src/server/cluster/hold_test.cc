@@ -1,6 +1,4 @@
 // Holds against a deletion that only the index has decided.
-#include <gtest/gtest-spi.h>
-
 #include <gtest/gtest.h>
 
 #include "server/catalog/policy.h"
@@ -9,8 +7,7 @@
 namespace haul::cluster::testing {
 namespace {
 
-// With the restore, an expected failure:
-// journal/bugs/delayed_tombstone_ignores_hold_after_restore.md.
+// journal/bugs/delayed_tombstone_ignores_hold_after_restore.md
 class DelayedTombstoneTest : public ::testing::TestWithParam<bool> {};
 
 INSTANTIATE_TEST_SUITE_P(RestoresReplicas, DelayedTombstoneTest, ::testing::Bool());
@@ -21,21 +18,22 @@ TEST_P(DelayedTombstoneTest, HoldEitherProtectsOrReportsTheVersion) {
   ASSERT_TRUE(cluster.upload_file(0, file).is_completed);
   cluster.run_for(1s);
   const std::vector<std::size_t> replicas = cluster.get_replicas(file.key.truck);
-  std::size_t executor = 0;
-  while (std::ranges::count(replicas, executor) > 0) ++executor;
+  std::size_t entry_server = 0;
+  while (std::ranges::count(replicas, entry_server) > 0) ++entry_server;
   const std::array images{cluster.get_disk(replicas[0]).take_snapshot(),
                           cluster.get_disk(replicas[1]).take_snapshot(),
                           cluster.get_disk(replicas[2]).take_snapshot()};
 
   bool has_sent_tombstone = false;
-  cluster.set_filter([&](std::size_t from, std::size_t, const PeerMessage& message) {
+  cluster.set_filter([&](std::size_t, std::size_t, const PeerMessage& message) {
     const auto* sync = std::get_if<SyncRequest>(&message.body);
-    const bool is_tombstone = from == executor && sync != nullptr && sync->state.is_removed();
+    const bool is_tombstone = sync != nullptr && sync->state.is_removed();
     has_sent_tombstone |= is_tombstone;
     return !is_tombstone;
   });
-  cluster.get_node(executor).get_catalog().remove_versions({{file.key.truck, file.key.name}},
-                                                           [](const auto&) {});
+  cluster.get_node(entry_server)
+      .get_catalog()
+      .remove_versions({{file.key.truck, file.key.name}}, [](const auto&) {});
   ASSERT_TRUE(cluster.run_until([&] { return has_sent_tombstone; }));
   if (GetParam()) {
     for (std::size_t rank = 0; rank < replicas.size(); ++rank) {
@@ -52,12 +50,37 @@ TEST_P(DelayedTombstoneTest, HoldEitherProtectsOrReportsTheVersion) {
   cluster.run_for(1min);
 
   const bool is_protected = hold && hold->version_count == 1;
-  const bool is_readable = cluster.read_file(replicas[0], file).has_value();
-  if (GetParam()) {
-    EXPECT_NONFATAL_FAILURE(EXPECT_EQ(is_readable, is_protected), "is_readable");
-  } else {
-    EXPECT_EQ(is_readable, is_protected);
-  }
+  EXPECT_EQ(cluster.read_file(replicas[0], file).has_value(), is_protected);
+}
+
+TEST(ForwardedDeletionTest, NextReplicaContinuesAfterTheExecutorHasCrashed) {
+  TestCluster cluster({.server_count = 4});
+  const TestFile file = make_test_file("file", 2'000);
+  ASSERT_TRUE(cluster.upload_file(0, file).is_completed);
+  cluster.run_for(1s);
+  const std::vector<std::size_t> replicas = cluster.get_replicas(file.key.truck);
+  std::size_t entry_server = 0;
+  while (std::ranges::count(replicas, entry_server) > 0) ++entry_server;
+
+  std::optional<std::size_t> executor;
+  cluster.set_filter([&](std::size_t from, std::size_t, const PeerMessage& message) {
+    const auto* sync = std::get_if<SyncRequest>(&message.body);
+    if (sync == nullptr || !sync->state.is_being_removed()) return true;
+    executor = from;
+    return false;
+  });
+  std::optional<bool> has_succeeded;
+  cluster.get_node(entry_server)
+      .get_catalog()
+      .remove_versions({{file.key.truck, file.key.name}},
+                       [&](const auto& result) { has_succeeded = result.has_value(); });
+  ASSERT_TRUE(cluster.run_until([&] { return executor.has_value(); }));
+  ASSERT_NE(executor, entry_server);
+  cluster.cut_power(executor.value());
+  cluster.set_filter({});
+  ASSERT_TRUE(cluster.run_until([&] { return has_succeeded.has_value(); }));
+  EXPECT_EQ(has_succeeded, true);
+  EXPECT_FALSE(cluster.read_file(entry_server, file));
 }
 
 }  // namespace

@@ -1,6 +1,7 @@
 #include "server/cluster/node_components.h"
 
 #include "server/cluster/core/wall_clocks.h"
+#include "server/cluster/quorum/deletion_forwarding.h"
 
 namespace haul::cluster {
 namespace {
@@ -299,6 +300,8 @@ void Node::Components::handle_message(ServerId sender, PeerMessage& message) {
                            metadata.resolve_cursor(list->cursor));
   } else if (const auto* read = std::get_if<ReadRequest>(&body)) {
     replica.handle_request(context.identify_requester(sender, id), *read);
+  } else if (auto* deletion = std::get_if<DeleteRequest>(&body)) {
+    handle_delete_request(context, context.identify_requester(sender, id), std::move(*deletion));
   } else if (const auto* grant = std::get_if<GrantRequest>(&body)) {
     grants.handle_request(context.identify_requester(sender, id), *grant);
   } else if (const auto* vote = std::get_if<VoteRequest>(&body)) {

@@ -57,6 +57,21 @@ std::size_t estimate_content_size(const EpochsReply& reply) {
   return size;
 }
 
+std::size_t estimate_content_size(const DeleteRequest& request) {
+  std::size_t size = 0;
+  for (const DeleteTarget& target : request.targets) size += estimate_size(target.key, {});
+  return size;
+}
+
+std::size_t estimate_content_size(const DeleteReply& reply) {
+  std::size_t size = 0;
+  for (const DeleteOutcome& outcome : reply.outcomes) {
+    size += 8 + (outcome.failure ? outcome.failure->message.size() : 0);
+    for (const std::string& key : outcome.kept_keys) size += 4 + key.size();
+  }
+  return size;
+}
+
 std::size_t estimate_content_size(const QueryRequest& request) { return request.payload.size(); }
 std::size_t estimate_content_size(const QueryReply& reply) { return reply.payload.size(); }
 

@@ -191,6 +191,30 @@ struct SyncReply {
   HAUL_FIELDS(standing, copy, failure)
 };
 
+struct DeleteTarget {
+  VersionKey key;
+  storage::Attempt attempt;  // The highest one to remove.
+  HAUL_FIELDS(key, attempt)
+};
+
+// See deletion_forwarding.h.
+struct DeleteRequest {
+  std::vector<DeleteTarget> targets;  // Of one truck, by ascending key.
+  storage::RemovalOrder order;        // Only its options.
+  HAUL_FIELDS(targets, order)
+};
+
+struct DeleteOutcome {
+  std::vector<std::string> kept_keys;
+  std::optional<Failure> failure;
+  HAUL_FIELDS(kept_keys, failure)
+};
+
+struct DeleteReply {
+  std::vector<DeleteOutcome> outcomes;  // Of each target.
+  HAUL_FIELDS(outcomes)
+};
+
 struct GrantRequest {
   VersionKey key;  // From make_reservation_key().
   upload::Ordinal ordinal;
@@ -398,11 +422,11 @@ struct QueryReply {
   HAUL_FIELDS(payload)
 };
 
-using MessageBody =
-    std::variant<WriteRequest, WriteStatus, SyncRequest, SyncReply, GrantRequest, GrantReply,
-                 ChangesRequest, ChangesReply, ListRequest, ListReply, ReadRequest, ReadReply,
-                 QueryRequest, QueryReply, MapNotice, CheckProgress, VoteRequest, VoteReply,
-                 EpochNotice, EpochsRequest, EpochsReply, UnknownAlternative>;
+using MessageBody = std::variant<WriteRequest, WriteStatus, SyncRequest, SyncReply, GrantRequest,
+                                 GrantReply, ChangesRequest, ChangesReply, ListRequest, ListReply,
+                                 ReadRequest, ReadReply, QueryRequest, QueryReply, MapNotice,
+                                 CheckProgress, VoteRequest, VoteReply, EpochNotice, EpochsRequest,
+                                 EpochsReply, DeleteRequest, DeleteReply, UnknownAlternative>;
 
 struct PeerMessage {
   OperationId operation_id = 0;

@@ -288,6 +288,11 @@ void delete_versions(Context& context, std::vector<ListedVersion> versions,
     proposals.push_back({std::move(version.key), std::move(version.committed.state), order});
     proposals.back().order.attempt = proposals.back().state.latest_attempt;
   }
+  start_deletion(context, std::move(proposals), std::move(callback));
+}
+
+void start_deletion(Context& context, Proposals proposals,
+                    std::function<void(const DeletionResults&)> callback) {
   std::make_shared<Deletion>(context, std::move(proposals), /*is_takeover=*/false,
                              std::move(callback))
       ->check_map();

@@ -1,7 +1,7 @@
 #include "server/cluster/quorum/removal.h"
 
 #include "server/cluster/core/wall_clocks.h"
-#include "server/cluster/quorum/deletion.h"
+#include "server/cluster/quorum/deletion_forwarding.h"
 #include "server/cluster/quorum/durable_state.h"
 #include "server/cluster/quorum/join.h"
 
@@ -71,9 +71,9 @@ class Removal : public std::enable_shared_from_this<Removal> {
                                   "it from; use --keep-exported to remove only the servers' copies",
                                   describe_filter(query_.filter), context_.config.name));
     }
-    delete_versions(context_, std::move(versions_),
-                    {.keeps_objects = query_.keep_exported, .rules_revision = rules_revision_},
-                    std::bind_front(&Removal::report_results, shared_from_this()));
+    delete_on_replica(context_, std::move(versions_),
+                      {.keeps_objects = query_.keep_exported, .rules_revision = rules_revision_},
+                      std::bind_front(&Removal::report_results, shared_from_this()));
   }
 
   [[nodiscard]] bool meets_age_limit(const ListedVersion& version) const {
@@ -181,12 +181,12 @@ class RemovalBatch : public std::enable_shared_from_this<RemovalBatch> {
     }
     const auto start_step = [&](std::size_t index, const std::function<void()>& finish_step) {
       if (index < removals_.size()) return start_single_removal(index, finish_step);
-      delete_versions(context_, std::move(batch), {.keeps_objects = keeps_objects_},
-                      [this, batch_indexes, finish_step](const DeletionResults& results) {
-                        for (std::size_t rank = 0; rank < results.size(); ++rank)
-                          results_[batch_indexes[rank]] = results[rank];
-                        finish_step();
-                      });
+      delete_on_replica(context_, std::move(batch), {.keeps_objects = keeps_objects_},
+                        [this, batch_indexes, finish_step](const DeletionResults& results) {
+                          for (std::size_t rank = 0; rank < results.size(); ++rank)
+                            results_[batch_indexes[rank]] = results[rank];
+                          finish_step();
+                        });
     };
     Join::run_steps(context_, removals_.size() + (batch.empty() ? 0 : 1), start_step,
                     [self = shared_from_this()] { self->callback_(std::move(self->results_)); });

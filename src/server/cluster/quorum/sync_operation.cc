@@ -33,6 +33,7 @@ class SyncOperation final : public Operation {
 
   void send_requests() override {
     const ReplicaSet& replicas = context_.placement->get_replicas(key_.truck);
+    if (is_deletion_write() && !replicas.contains(context_.self)) return fail_deletion_write();
     replica_count_ = replicas.servers.size();
     sources_.clear();
     for (const ServerId server : replicas.list_sources()) sources_.push_back({server});
@@ -104,6 +105,22 @@ class SyncOperation final : public Operation {
     bool is_awaited = false;
     std::optional<Failure> failure;
   };
+
+  [[nodiscard]] bool is_deletion_write() const {
+    const storage::RemovalIntent& intent = desired_state_.removal_intent;
+    return context_.running_ballots.contains(intent.prepared.ballot) ||
+           context_.running_ballots.contains(intent.accepted.ballot);
+  }
+
+  // The executor was replaced, and the replicas take over. See deletion_forwarding.h.
+  void fail_deletion_write() {
+    finish();
+    context_.post_event([callback = std::move(callback_),
+                         error = context_.make_unavailable_error(
+                             fmt::format("it is no longer a replica of truck {:?}", key_.truck))] {
+      callback(make_unexpected(SyncFailure{error}));
+    });
+  }
 
   void send_request(Source& source, SyncRequest request) {
     source.request = request;
