@@ -124,6 +124,4 @@ def test_further_cluster_seed_keeps_the_promises(testbed, seed):
 
 def test_later_saves_of_an_evicted_file_get_events_after_a_late_intent(testbed):
     result = testbed.run_haul("stress", "cluster", "--seed", 252, timeout_s=600)
-    if result.stderr.endswith("has no event\n"):
-        pytest.xfail("journal/bugs/late_intent_blocks_events.md")
     assert result.returncode == 0, result.stderr

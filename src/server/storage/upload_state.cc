@@ -115,8 +115,8 @@ const std::optional<upload::Seal>& select_seal(const UploadState& left, const Up
 }
 
 RemovalIntent merge_intents(const RemovalIntent& left, const RemovalIntent& right) {
-  return {std::max(left.attempt, right.attempt), std::max(left.prepared, right.prepared),
-          std::max(left.accepted, right.accepted),
+  return {std::max(left.endangered_attempt, right.endangered_attempt),
+          std::max(left.prepared, right.prepared), std::max(left.accepted, right.accepted),
           std::max(left.cancelled_ballot, right.cancelled_ballot)};
 }
 
@@ -230,6 +230,13 @@ const ExportRecord* UploadState::find_object_with_pending_delete() const {
            (find_object() == nullptr || find_object() == &candidate);
   });
   return object == exports.end() ? nullptr : &*object;
+}
+
+bool UploadState::is_endangered(const ExportRecord& object, const Attempt& attempt) const {
+  Attempt highest = removal_intent.endangered_attempt;
+  if (removal_intent.accepted.verdict == RemovalVerdict::kDelete)
+    highest = std::max(highest, removal_intent.accepted.attempt);
+  return highest.is_set() && object.attempt <= highest && attempt > highest;
 }
 
 bool UploadState::is_being_removed() const {

@@ -137,13 +137,14 @@ struct RemovalOrder {
 
 // The Paxos acceptor by which servers agree on a deletion. See models/decision.m.
 struct RemovalIntent {
-  Attempt attempt;  // The highest of any order.
+  // A removal up to this attempt was refused while one of its DELETEs may have been in flight.
+  Attempt endangered_attempt;
   RemovalOrder prepared;
   RemovalOrder accepted;
   std::uint64_t cancelled_ballot = 0;  // It has chosen a verdict other than kDelete.
 
   static constexpr bool kIsOmittedWhenEmpty = true;
-  HAUL_FIELDS(attempt, prepared, accepted, cancelled_ballot)
+  HAUL_FIELDS(endangered_attempt, prepared, accepted, cancelled_ballot)
   auto operator<=>(const RemovalIntent&) const = default;
 };
 
@@ -232,12 +233,9 @@ struct UploadState {
   }
   // The object whose deletion the archive has refused, if a delayed DELETE may still reach it.
   [[nodiscard]] const ExportRecord* find_object_with_pending_delete() const;
-  // A DELETE of `object` may be in flight, even after a cancellation, so `attempt` must not rely on
-  // it.
-  [[nodiscard]] bool is_endangered(const ExportRecord& object, const Attempt& attempt) const {
-    return removal_intent.prepared.ballot > 0 && object.attempt <= removal_intent.attempt &&
-           attempt > removal_intent.attempt;
-  }
+  // A DELETE of `object` may be in flight, even after a refusal, so `attempt` must not rely on it.
+  // See models/refusal.m.
+  [[nodiscard]] bool is_endangered(const ExportRecord& object, const Attempt& attempt) const;
   // Only a lookup can tell whether the segments of `root` have a Seal that this state lacks.
   [[nodiscard]] bool may_lack_cataloged_seal(const CatalogRoot& root) const {
     return !seal && unsealed_root_number < root.number;

@@ -158,9 +158,13 @@ class Deletion : public std::enable_shared_from_this<Deletion> {
     proposal.failure = {deletion->refusal->cause,
                         fmt::format("{} stays, since {}", storage::describe_upload(proposal.key),
                                     deletion->refusal->message)};
+    const bool has_pending_delete = proposal.is_adopted || deletion->has_lost_reply;
+    if (has_pending_delete) {
+      proposal.state = merge_states(
+          proposal.state, {.removal_intent = {.endangered_attempt = proposal.order.attempt}});
+    }
     // An object that is lost and still locked must not resume the removal again.
-    const bool may_be_deleted_later = (proposal.is_adopted || deletion->has_lost_reply) &&
-                                      proposal.state.find_object() != nullptr;
+    const bool may_be_deleted_later = has_pending_delete && proposal.state.find_object() != nullptr;
     proposal.order.verdict =
         may_be_deleted_later ? RemovalVerdict::kRefusedAfterLostReply : RemovalVerdict::kRefused;
     decide_removals(context_, {proposal}, [&proposal, finish_step](Proposals decided) {

@@ -51,7 +51,7 @@ class Decision : public std::enable_shared_from_this<Decision> {
     if (phase >= Phase::kAwait) return finish_step();
     RemovalProposal& proposal = proposals_[index];
     const RemovalOrder& order = proposal.order;
-    storage::RemovalIntent intent{order.attempt};
+    storage::RemovalIntent intent;
     if (phase == Phase::kPrepare) intent.prepared = order;
     if (phase == Phase::kAccept) intent.accepted = order;
     if (phase == Phase::kCancel) intent.cancelled_ballot = order.ballot;
@@ -189,7 +189,8 @@ class Decision : public std::enable_shared_from_this<Decision> {
       proposal.is_adopted = true;
       return;
     }
-    proposal.is_adopted = accepted.verdict == RemovalVerdict::kRefusedAfterLostReply;
+    proposal.is_adopted =
+        !proposal.state.is_covered(proposal.state.removal_intent.endangered_attempt);
     proposal.failure = find_obstacle(proposal);
     if (order.verdict == RemovalVerdict::kUndecided) {
       order.verdict = proposal.failure ? RemovalVerdict::kCancel : RemovalVerdict::kDelete;

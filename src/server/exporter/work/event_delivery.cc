@@ -186,7 +186,7 @@ bool is_event_ready(const Context& context, const storage::UploadState& state,
 
 bool needs_removal_event(const Context& context, const storage::UploadState& state) {
   return context.config.webhook && context.config.webhook->sends_removed_events && state.seal &&
-         state.removal_intent.attempt.is_set() &&
+         state.removal_intent.prepared.ballot > 0 &&
          std::ranges::any_of(state.completions, [&](const storage::Completion& completion) {
            return completion.attempt > state.notified_removal &&
                   state.is_covered(completion.attempt);

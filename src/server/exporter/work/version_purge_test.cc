@@ -276,7 +276,7 @@ TEST_F(PurgeTest, DeletesTheObjectOfAnAgreedRemovalBesideALaterAttempt) {
   const storage::RemovalOrder order{1, storage::RemovalVerdict::kDelete, file.attempt};
   file.attempt.ordinal = {2};
   storage::UploadState state = file.make_open_state();
-  state.removal_intent = {order.attempt, order, order};
+  state.removal_intent = {.prepared = order, .accepted = order};
   ASSERT_TRUE(harness_->merge_state(file.key, merge_states(state, state.make_tombstone(order))));
   EXPECT_TRUE(harness_->wait_for_result<std::vector<std::string>>(std::bind_front(
       &Exporter::delete_objects, exporter_.get(), catalog::Version{file.key}, false)));
