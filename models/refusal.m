@@ -9,6 +9,7 @@ const
   RETENTION_STOPS_EVICTION: true;
   REFUSAL_ENDANGERS: true;   -- a refusal records that the DELETE of an earlier ballot may be in flight
   CANCEL_KEEPS_DANGER: true; -- false: only the latest verdict records that
+  AWAIT_RESUMPTION: true;    -- `hold add` waits for an intent that it reads with the bytes
   PREPARE_ENDANGERS: false;  -- true: every intent records it
 
 type
@@ -33,7 +34,7 @@ function is_pending(): boolean; begin return !has_tombstone & (prepared > cancel
 startstate begin
   prepared := 0; accepted_ballot := 0; cancelled := 0; accepted := UNDECIDED; clear executors;
   is_endangered := false; is_retained := false; has_hold := false; has_tombstone := false;
-  has_object := true; has_copy := false; is_locked := false; command := UNUSED; attempt_2 := UNOPENED;
+  has_object := true; has_copy := true; is_locked := false; command := UNUSED; attempt_2 := UNOPENED;
 end;
 
 rule "set or release the lock" begin is_locked := !is_locked; end;
@@ -48,6 +49,8 @@ ruleset e: Executor do alias executor: executors[e] do
     executor.phase := prepared > e ? ENDED : WRITING;
     executor.is_adopted := is_deleting() | is_endangered;
     executor.verdict := is_deleting() ? accepted : (has_hold | attempt_2 != UNOPENED ? CANCEL : DELETE);
+    -- The loss of the object resumes a refused removal, whatever the holds are.
+    if accepted = REFUSED & is_endangered & !has_object & !is_retained then executor.verdict := DELETE; end;
   end;
 
   rule "write the verdict" executor.phase = WRITING ==> begin
@@ -80,7 +83,9 @@ rule "`hold add` reads the version" command = READING & !is_pending() ==> begin
 end;
 
 rule "`hold add` commits the retention" command = RETAINING ==> begin is_retained := true; end;
-rule "`hold add` finds the bytes" command = RETAINING & is_retained & has_copy ==> begin command := PROTECTED; end;
+rule "`hold add` finds the bytes" command = RETAINING & is_retained & has_copy & (AWAIT_RESUMPTION -> !is_pending())
+==> begin command := has_tombstone ? REPORTED : PROTECTED; end;
+
 rule "the replicas repair their copies" is_retained & has_object ==> begin has_copy := true; end;
 rule "the replicas evict" has_object & !(is_retained & RETENTION_STOPS_EVICTION) ==> begin has_copy := false; end;
 

@@ -117,7 +117,8 @@ const std::optional<upload::Seal>& select_seal(const UploadState& left, const Up
 RemovalIntent merge_intents(const RemovalIntent& left, const RemovalIntent& right) {
   return {std::max(left.endangered_attempt, right.endangered_attempt),
           std::max(left.prepared, right.prepared), std::max(left.accepted, right.accepted),
-          std::max(left.cancelled_ballot, right.cancelled_ballot)};
+          std::max(left.cancelled_ballot, right.cancelled_ballot),
+          std::max(left.retained_attempt, right.retained_attempt)};
 }
 
 // At equal revisions, a hold outranks its release.
@@ -225,8 +226,9 @@ const ExportRecord* UploadState::find_object_with_pending_delete() const {
     return nullptr;
   }
   const auto object = std::ranges::find_if(exports, [&](const ExportRecord& candidate) {
-    return candidate.is_copy && candidate.status != ObjectStatus::kDeleted &&
-           !is_covered(candidate.attempt) && candidate.attempt <= order.attempt &&
+    return candidate.is_copy && !is_retained(candidate) &&
+           candidate.status != ObjectStatus::kDeleted && !is_covered(candidate.attempt) &&
+           candidate.attempt <= order.attempt &&
            (find_object() == nullptr || find_object() == &candidate);
   });
   return object == exports.end() ? nullptr : &*object;

@@ -130,8 +130,9 @@ struct RemovalOrder {
   Attempt attempt;
   bool keeps_objects = false;
   std::uint64_t rules_revision = 0;  // Of the retention rules that gave it; 0 for an operator's.
+  bool is_confirmed = false;  // The lockable objects are deleted, so no ballot can be refused.
 
-  HAUL_FIELDS(ballot, verdict, attempt, keeps_objects, rules_revision)
+  HAUL_FIELDS(ballot, verdict, attempt, keeps_objects, rules_revision, is_confirmed)
   auto operator<=>(const RemovalOrder&) const = default;
 };
 
@@ -142,9 +143,10 @@ struct RemovalIntent {
   RemovalOrder prepared;
   RemovalOrder accepted;
   std::uint64_t cancelled_ballot = 0;  // It has chosen a verdict other than kDelete.
+  Attempt retained_attempt;            // The value of `endangered_attempt` that a hold has found.
 
   static constexpr bool kIsOmittedWhenEmpty = true;
-  HAUL_FIELDS(endangered_attempt, prepared, accepted, cancelled_ballot)
+  HAUL_FIELDS(endangered_attempt, prepared, accepted, cancelled_ballot, retained_attempt)
   auto operator<=>(const RemovalIntent&) const = default;
 };
 
@@ -239,6 +241,11 @@ struct UploadState {
   // Only a lookup can tell whether the segments of `root` have a Seal that this state lacks.
   [[nodiscard]] bool may_lack_cataloged_seal(const CatalogRoot& root) const {
     return !seal && unsealed_root_number < root.number;
+  }
+  // A hold has found `object` endangered, so it is no copy, and the replicas keep its bytes.
+  [[nodiscard]] bool is_retained(const ExportRecord& object) const {
+    return removal_intent.retained_attempt.is_set() &&
+           object.attempt <= removal_intent.retained_attempt;
   }
   // Some completion is uncovered; completions.back() is then the latest.
   [[nodiscard]] bool is_complete() const {

@@ -21,7 +21,8 @@ UploadState draw_state(RandomSource& random) {
     return RemovalOrder{random.draw_below(3), static_cast<RemovalVerdict>(random.draw_below(5)),
                         draw_attempt()};
   };
-  state.removal_intent = {draw_attempt(), draw_order(), draw_order(), random.draw_below(3)};
+  state.removal_intent = {draw_attempt(), draw_order(), draw_order(), random.draw_below(3),
+                          draw_attempt()};
   state.notified_removal = draw_attempt();
   state.policy = {random.draw_below(3), random.draw_below(3), random.draw_bool(0.5) ? "hold" : ""};
   state.former_holders = {{random.draw_below(2), random.draw_below(3)}};
@@ -164,6 +165,19 @@ TEST(DeclaredLabelsTest, LastUntilOtherLabelsOrATombstoneReplaceThem) {
   EXPECT_EQ(merge_states(first, second).get_labels(), second.get_labels());
   EXPECT_EQ(merge_states(second, first).get_labels(), second.get_labels());
   EXPECT_FALSE(merge_states(first, second.make_tombstone(false)).declared_labels);
+}
+
+TEST(UploadStateTest, OnlyAPossibleDeleteEndangersAnObject) {
+  const Attempt first{{1}};
+  const ExportRecord object{.attempt = first};
+  const auto is_endangered = [&](RemovalVerdict verdict, Attempt endangered_attempt) {
+    const RemovalOrder order{1, verdict, first};
+    return UploadState{.removal_intent = {endangered_attempt, order, order}}.is_endangered(object,
+                                                                                           {{2}});
+  };
+  EXPECT_FALSE(is_endangered(RemovalVerdict::kCancel, {}));
+  EXPECT_TRUE(is_endangered(RemovalVerdict::kDelete, {}));
+  EXPECT_TRUE(is_endangered(RemovalVerdict::kCancel, first));
 }
 
 }  // namespace

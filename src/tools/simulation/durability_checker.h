@@ -35,6 +35,9 @@ class DurabilityChecker {
   void check_dropped_copy(std::size_t server_index, const storage::UploadRecord& record,
                           storage::DropReason reason);
   void check_deleted_object(const ArchivedObject& object);
+  bool has_disk_copies(const upload::VersionKey& key, std::uint64_t size) {
+    return find_deficit(key, size, false, std::nullopt, {}).empty();
+  }
   void record_disk_fault(std::size_t server_index);
   // The replicas that answer may lack the commits of `key`, so its upload may open lower.
   void record_early_commit(const upload::VersionKey& key);

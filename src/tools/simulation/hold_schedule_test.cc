@@ -9,9 +9,12 @@ using testing::IsEmpty;
 
 class HoldScheduleTest : public ClusterFixture {
  protected:
-  HoldScheduleTest()
-      : ClusterFixture(
-            {.member_count = 4, .skips_time = true, .has_archive = true, .evicts = true}) {}
+  explicit HoldScheduleTest(bool has_locks = false)
+      : ClusterFixture({.member_count = 4,
+                        .skips_time = true,
+                        .has_archive = true,
+                        .evicts = true,
+                        .archive_features = {.has_locks = has_locks}}) {}
 
   void SetUp() override {
     ClusterFixture::SetUp();
@@ -49,13 +52,13 @@ class HoldScheduleTest : public ClusterFixture {
     return result.has_value();
   }
 
-  // On a server that is no replica, and pauses it for `pause` after `delay`.
-  void start_removal(Duration delay, Duration pause) {
+  // On a server that is no replica. Pauses `paused_index` for `pause` after `delay`.
+  void start_removal(Duration delay, Duration pause, std::size_t paused_index) {
     cluster_.get_operator().remove_files(cluster_.get_server(fourth_), {make_filter(file_x_)});
     cluster_.run_for(delay);
-    cluster_.get_server(fourth_).set_paused(true);
+    cluster_.get_server(paused_index).set_paused(true);
     cluster_.get_world().get_scheduler().call_after(
-        pause, [this] { cluster_.get_server(fourth_).set_paused(false); });
+        pause, [this, paused_index] { cluster_.get_server(paused_index).set_paused(false); });
   }
   void expect_result(const std::optional<catalog::HoldResult>& result) {
     ASSERT_TRUE(result);
@@ -77,15 +80,62 @@ class PausedRemovalScheduleTest : public HoldScheduleTest,
 INSTANTIATE_TEST_SUITE_P(Delay, PausedRemovalScheduleTest, testing::Range(0, 300, 20));
 
 TEST_P(PausedRemovalScheduleTest, HoldEitherProtectsOrReportsTheVersion) {
-  start_removal(GetParam() * 1ms, 1min);
+  start_removal(GetParam() * 1ms, 1min, first_);
   expect_result(add_hold());
 }
 
 TEST_P(PausedRemovalScheduleTest, TheSameHoldsAfterARestoreOfEveryReplica) {
   const SimulatedCluster::Backup backup = cluster_.back_up_all_disks();
-  start_removal(GetParam() * 1ms, 1min);
+  start_removal(GetParam() * 1ms, 1min, fourth_);
   for (const std::size_t index : {first_, second_, third_}) restore_disk(index, *backup[index]);
   expect_result(add_hold());
+}
+
+// The DELETE of the first ballot is in flight, and the archive has refused that of the second.
+class DelayedDeleteScheduleTest : public HoldScheduleTest {
+ protected:
+  DelayedDeleteScheduleTest() : HoldScheduleTest(/*has_locks=*/true) {}
+
+  void SetUp() override {
+    HoldScheduleTest::SetUp();
+    key_ = archive_.list_data_keys().at(0);
+    archive_.get_conditions().holds_deletes = true;
+    cluster_.get_operator().remove_files(cluster_.get_server(first_), {make_filter(file_x_)});
+    ASSERT_TRUE(cluster_.run_until(30s, [&] { return archive_.get_held_request_count() > 0; }));
+    cluster_.get_server(first_).set_paused(true);
+    archive_.get_conditions().holds_deletes = false;
+    archive_.set_lock(key_, true);
+    cluster_.run_for(10s);
+    expect_latest(second_, file_x_);
+    archive_.set_lock(key_, false);
+  }
+
+  void expect_protection() {
+    const std::optional<catalog::HoldResult> result = add_hold();
+    EXPECT_EQ(result.value().version_count, 1U);
+    cluster_.run_for(5s);
+    archive_.release_requests();
+    EXPECT_THAT(archive_.list_data_keys(), IsEmpty());
+    cluster_.get_server(first_).set_paused(false);
+    cluster_.run_for(3min);
+    expect_latest(third_, file_x_);
+  }
+
+  SimulatedArchive& archive_ = cluster_.get_archive();
+  std::string key_;
+};
+
+TEST_F(DelayedDeleteScheduleTest, HeldVersionSurvivesTheDeleteAndItsExecutor) {
+  expect_protection();
+}
+
+TEST_F(DelayedDeleteScheduleTest, HoldReportsAVersionWhoseObjectIsAlreadyDeleted) {
+  cluster_.crash_server(first_, CrashKind::kKill);
+  archive_.release_requests();
+  const std::optional<catalog::HoldResult> result = add_hold();
+  EXPECT_EQ(result.value().version_count, 0U);
+  EXPECT_EQ(result.value().deleted_keys.size() + result.value().earlier_removal_count, 1U);
+  ASSERT_TRUE(cluster_.start_server(first_));
 }
 
 TEST_F(HoldScheduleTest, HoldCancelsARemovalThatWaitsForTheArchive) {

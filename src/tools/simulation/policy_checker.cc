@@ -76,13 +76,14 @@ void PolicyChecker::check_holds(const upload::VersionKey& key, const char* subje
   }
 }
 
-// An object with a pending DELETE is exempt; see journal/bugs/delayed_delete_outlasts_hold.md.
-void PolicyChecker::check_deleted_object(const std::string& object_key) {
+void PolicyChecker::check_deleted_object(
+    const std::string& object_key,
+    const std::function<bool(const upload::VersionKey&, std::uint64_t)>& has_copies) {
   for (const auto& [key, version] : versions_) {
     const storage::UploadState& state = version.state;
     const storage::ExportRecord* object = state.find_object();
     if (object != nullptr && object->key == object_key &&
-        state.find_object_with_pending_delete() == nullptr) {
+        !(state.is_retained(*object) && has_copies(key, object->size))) {
       check_holds(key, "the archive deletes the object of");
     }
   }

@@ -2,6 +2,7 @@
 // version returns. It hands each deletion by a rule to the AgeChecker and to the history.
 #pragma once
 
+#include <functional>
 #include <map>
 #include <set>
 #include <vector>
@@ -25,7 +26,10 @@ class PolicyChecker {
 
   // A store's observer, before the AgeChecker.
   void record_state(const storage::UploadRecord& record);
-  void check_deleted_object(const std::string& object_key);
+  // `has_copies` tells whether enough disks have synced that many bytes of a version.
+  void check_deleted_object(
+      const std::string& object_key,
+      const std::function<bool(const upload::VersionKey&, std::uint64_t)>& has_copies);
   // Call it with a complete list that began after every deletion had ended.
   void check_list(const history::List& list);
 

@@ -49,7 +49,9 @@ SimulatedCluster::SimulatedCluster(const ClusterShape& shape)
       archive_(world_, shape.archive_features,
                [this](const ArchivedObject& object) {
                  durability_checker_.check_deleted_object(object);
-                 policy_checker_.check_deleted_object(object.key);
+                 policy_checker_.check_deleted_object(
+                     object.key,
+                     std::bind_front(&DurabilityChecker::has_disk_copies, &durability_checker_));
                }),
       webhook_(world_),
       peer_network_(world_, std::bind_front(&SimulatedCluster::deliver_peer_message, this)),

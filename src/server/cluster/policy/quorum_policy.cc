@@ -68,6 +68,9 @@ class HoldAddition : public std::enable_shared_from_this<HoldAddition> {
     if (state.has_pending_intent()) return pending_keys_.push_back(version.key);
     const catalog::CatalogEntry entry = make_hidden_entry(version);
     if (!hold_.covers_version(entry)) return;
+    if (!state.is_covered(state.removal_intent.endangered_attempt)) {
+      return endangered_versions_.push_back(version);
+    }
     if (state.is_live()) {
       ++result_.version_count;
       result_.byte_count += entry.committed_offset;
@@ -80,7 +83,7 @@ class HoldAddition : public std::enable_shared_from_this<HoldAddition> {
   }
 
   void await_decisions() {
-    if (pending_keys_.empty()) return callback_(std::move(result_));
+    if (pending_keys_.empty()) return retain_next_version();
     if (context_.now >= expiry_time_) {
       return callback_(make_error(ErrorCause::kUnavailable,
                                   "the hold is stored, but the deletion of {} began before it and "
@@ -100,11 +103,73 @@ class HoldAddition : public std::enable_shared_from_this<HoldAddition> {
     });
   }
 
+  // A DELETE cannot be recalled, so the replicas fetch the bytes of the object that it may reach.
+  // See models/refusal.m.
+  void retain_next_version() {
+    if (endangered_versions_.empty()) return callback_(std::move(result_));
+    const ListedVersion& version = endangered_versions_.back();
+    const storage::ExportRecord* object = version.committed.state.find_object_with_pending_delete();
+    if (object == nullptr || context_.archive == nullptr) return commit_retention();
+    // A committed loss resumes the removal.
+    context_.archive->check_object(
+        version.key, *object, /*observer=*/nullptr,
+        context_.defer_callback([self = shared_from_this()](const Expected<>& result) {
+          !result&& result.error().cause == ErrorCause::kDamaged ? self->await_removal()
+                                                                 : self->commit_retention();
+        }));
+  }
+
+  void await_removal() {
+    pending_keys_.push_back(std::move(endangered_versions_.back().key));
+    endangered_versions_.pop_back();
+    await_decisions();
+  }
+
+  void commit_retention() {
+    const VersionKey& key = endangered_versions_.back().key;
+    UploadState& state = endangered_versions_.back().committed.state;
+    state.removal_intent.retained_attempt = state.removal_intent.endangered_attempt;
+    write_durable_state(
+        context_, key, state, [self = shared_from_this()](const Expected<UploadState>& written) {
+          written ? self->await_copies() : self->callback_(make_unexpected(written.error()));
+        });
+  }
+
+  void await_copies() {
+    read_version(context_, endangered_versions_.back().key, SyncGoal::kBytes,
+                 std::bind_front(&HoldAddition::handle_copies, shared_from_this()));
+  }
+
+  void handle_copies(const Expected<CommittedVersion, SyncFailure>& version) {
+    if (!version) return callback_(make_unexpected(version.error().error));
+    const VersionKey& key = endangered_versions_.back().key;
+    const UploadState& state = version->state;
+    if (state.has_pending_intent()) return await_removal();
+    if (state.is_live() && version->intact_size >= version->size) {
+      ++result_.version_count;
+      result_.byte_count += version->size;
+    } else if (state.is_live() && context_.now < expiry_time_) {
+      return call_after(context_, kPollInterval,
+                        std::bind_front(&HoldAddition::await_copies, shared_from_this()));
+    } else if (state.find_object() == nullptr) {
+      result_.deleted_keys.push_back(key);
+    } else {
+      return callback_(
+          make_error(ErrorCause::kUnavailable,
+                     "the hold is stored, but an earlier DELETE may still reach the object of {}, "
+                     "and the replicas have not fetched it yet; repeat the command",
+                     storage::describe_upload(key)));
+    }
+    endangered_versions_.pop_back();
+    retain_next_version();
+  }
+
   Context& context_;
   Hold hold_;
   Callback<catalog::HoldResult> callback_;
   catalog::HoldResult result_;
   std::vector<VersionKey> pending_keys_;
+  std::vector<ListedVersion> endangered_versions_;
   TimePoint expiry_time_;
 };
 

@@ -24,6 +24,7 @@ class Deletion : public std::enable_shared_from_this<Deletion> {
         proposals_(std::move(proposals)),
         is_takeover_(is_takeover),
         results_(proposals_.size()),
+        deleted_objects_(proposals_.size()),
         is_sole_version_(proposals_.size()),
         callback_(std::move(callback)) {}
 
@@ -103,12 +104,29 @@ class Deletion : public std::enable_shared_from_this<Deletion> {
                                   context_.defer_callback(std::move(handle_report)));
   }
 
-  // A version that is already removed only repeats its tombstone and its purge.
-  void decide_orders() {
+  // Passes the selected proposals through decide_removals().
+  void run_decision(const std::function<bool(RemovalProposal&)>& select_proposal,
+                    std::function<void()> continuation) {
     std::vector<std::size_t> indexes;
     Proposals undecided;
     for (std::size_t index = 0; index < proposals_.size(); ++index) {
-      RemovalProposal& proposal = proposals_[index];
+      if (!select_proposal(proposals_[index])) continue;
+      indexes.push_back(index);
+      undecided.push_back(std::move(proposals_[index]));
+    }
+    decide_removals(context_, std::move(undecided),
+                    [self = shared_from_this(), indexes,
+                     continuation = std::move(continuation)](Proposals decided) {
+                      for (std::size_t rank = 0; rank < indexes.size(); ++rank) {
+                        self->proposals_[indexes[rank]] = std::move(decided[rank]);
+                      }
+                      continuation();
+                    });
+  }
+
+  // A version that is already removed only repeats its tombstone and its purge.
+  void decide_orders() {
+    for (RemovalProposal& proposal : proposals_) {
       // The decision would make the version unavailable, and its bytes would stay on the disks.
       if (archive_failure_ && !is_takeover_ && may_have_locked_object(proposal) &&
           !proposal.order.keeps_objects && proposal.state.is_complete() &&
@@ -119,25 +137,23 @@ class Deletion : public std::enable_shared_from_this<Deletion> {
                         "--keep-exported removes the servers' copies: {}",
                         storage::describe_upload(proposal.key), archive_failure_->message)};
       }
-      if (proposal.failure || !proposal.state.is_live()) continue;
-      indexes.push_back(index);
-      undecided.push_back(std::move(proposal));
     }
-    decide_removals(
-        context_, std::move(undecided), [self = shared_from_this(), indexes](Proposals decided) {
-          for (std::size_t rank = 0; rank < indexes.size(); ++rank) {
-            self->proposals_[indexes[rank]] = std::move(decided[rank]);
-          }
-          self->run_steps(&Deletion::delete_lockable_objects, &Deletion::commit_tombstones);
-        });
+    run_decision(
+        [](const RemovalProposal& proposal) {
+          return !proposal.failure && proposal.state.is_live();
+        },
+        [this] { run_steps(&Deletion::delete_lockable_objects, &Deletion::confirm_orders); });
+  }
+
+  [[nodiscard]] bool may_be_refused(const RemovalProposal& proposal) const {
+    return may_have_locked_object(proposal) && !proposal.order.keeps_objects &&
+           !proposal.order.is_confirmed && !proposal.state.is_covered(proposal.order.attempt);
   }
 
   void delete_lockable_objects(std::size_t index, const StepCallback& finish_step) {
     const RemovalProposal& proposal = proposals_[index];
-    if (!may_have_locked_object(proposal) || proposal.order.keeps_objects ||
-        proposal.state.is_covered(proposal.order.attempt) ||
-        (archive_failure_ && !proposal.state.is_complete() &&
-         !has_deletable_object(proposal.state))) {
+    if (!may_be_refused(proposal) || (archive_failure_ && !proposal.state.is_complete() &&
+                                      !has_deletable_object(proposal.state))) {
       return finish_step();
     }
     context_.archive->delete_lockable_objects(
@@ -153,8 +169,11 @@ class Deletion : public std::enable_shared_from_this<Deletion> {
       proposal.failure = deletion.error();
       return finish_step();
     }
+    if (!deletion->refusal) {
+      deleted_objects_[index] = deletion->deleted_objects;
+      return finish_step();
+    }
     proposal.state = merge_states(proposal.state, {.exports = deletion->deleted_objects});
-    if (!deletion->refusal) return finish_step();
     proposal.failure = {deletion->refusal->cause,
                         fmt::format("{} stays, since {}", storage::describe_upload(proposal.key),
                                     deletion->refusal->message)};
@@ -173,12 +192,24 @@ class Deletion : public std::enable_shared_from_this<Deletion> {
     });
   }
 
+  // A later ballot may have been refused meanwhile, and a hold may have followed. See
+  // models/refusal.m.
+  void confirm_orders() {
+    const auto confirm_order = [this](RemovalProposal& proposal) {
+      if (!may_be_refused(proposal)) return false;
+      proposal.order.is_confirmed = true;
+      return true;
+    };
+    run_decision(confirm_order, [this] { commit_tombstones(); });
+  }
+
   // Every tombstone precedes the first purge, since the versions may share a key.
   void commit_tombstones() { run_steps(&Deletion::commit_tombstone, &Deletion::read_tombstones); }
 
   void commit_tombstone(std::size_t index, const StepCallback& finish_step) {
     RemovalProposal& proposal = proposals_[index];
     const VersionKey& key = proposal.key;
+    proposal.state = merge_states(proposal.state, {.exports = std::move(deleted_objects_[index])});
     RemovalOrder order = proposal.order;
     // Another order has removed the version meanwhile, and may have kept its objects.
     if (order.ballot != 0 && proposal.state.is_covered(order.attempt)) order.keeps_objects = false;
@@ -265,6 +296,8 @@ class Deletion : public std::enable_shared_from_this<Deletion> {
   Proposals proposals_;
   const bool is_takeover_;
   DeletionResults results_;
+  // Committed only with the tombstone, since a later ballot may keep the version.
+  std::vector<std::vector<storage::ExportRecord>> deleted_objects_;
   std::vector<bool> is_sole_version_;  // Of its name, by a read after the tombstone.
   std::function<void(const DeletionResults&)> callback_;
   std::size_t first_checked_index_ = 0;
@@ -315,6 +348,7 @@ void continue_deletion(Context& context, catalog::Version version,
     order.verdict = intent.accepted.verdict;
   }
   order.ballot = 0;
+  order.is_confirmed = false;
   std::make_shared<Deletion>(context,
                              Proposals{{std::move(version.key), std::move(version.state), order}},
                              /*is_takeover=*/true, std::move(callback))

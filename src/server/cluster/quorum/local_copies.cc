@@ -210,7 +210,8 @@ ReplicaStanding LocalCopies::get_standing(PartitionIndex partition, const std::s
 
 const storage::ExportRecord* LocalCopies::find_archived_copy(const UploadState& state) const {
   const storage::ExportRecord* object = state.find_object();
-  if (object == nullptr || object->is_copy) return object;
+  if (object == nullptr || state.is_retained(*object)) return nullptr;
+  if (object->is_copy) return object;
   // Format 1 did not record whether an object was a copy.
   const bool is_migrated = object->attempt.migrated_generation != 0 && object->tag.empty();
   return is_migrated && context_.archive != nullptr && context_.archive->is_eviction_enabled()

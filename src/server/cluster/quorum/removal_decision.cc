@@ -201,10 +201,12 @@ class Decision : public std::enable_shared_from_this<Decision> {
 
   [[nodiscard]] std::optional<Error> find_obstacle(const RemovalProposal& proposal) const {
     const auto& [key, state, order, failure, is_adopted] = proposal;
-    if (std::optional<Error> error = find_hold_error(holds_, key, state)) return error;
-    // That attempt may rely on the objects. One that begins later sees the intent.
     const bool is_resumed =
         state.is_being_removed() && state.removal_intent.accepted.attempt == order.attempt;
+    // A delayed DELETE has preceded every hold that could have retained the object.
+    if (std::optional<Error> error = find_hold_error(holds_, key, state); error && !is_resumed)
+      return error;
+    // That attempt may rely on the objects. One that begins later sees the intent.
     if (state.latest_attempt > order.attempt && !is_resumed) {
       return Error{ErrorCause::kUnavailable,
                    storage::describe_upload(key) +

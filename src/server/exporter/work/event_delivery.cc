@@ -28,7 +28,8 @@ bool is_same_save(const catalog::Version& version, const storage::Attempt& left,
     return first <= attempt && attempt < last;
   };
   return has_random_id(version) && !is_between(state.removed_attempt) &&
-         !is_between(state.removal_intent.attempt) &&
+         !is_between(state.removal_intent.prepared.attempt) &&
+         !is_between(state.removal_intent.accepted.attempt) &&
          (!state.is_covered(last) || state.removal_count <= 1);
 }
 

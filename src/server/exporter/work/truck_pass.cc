@@ -40,7 +40,7 @@ bool is_settled(const UploadState& state) {
   if (!state.is_complete() || state.completions.back().attempt != state.latest_attempt)
     return false;
   const storage::ExportRecord* object = state.find_object();
-  if (object == nullptr || object->is_partial) return false;
+  if (object == nullptr || object->is_partial || state.is_retained(*object)) return false;
   // Format 1 recorded neither copies nor manifests.
   return state.latest_attempt.migrated_generation != 0 ||
          (object->is_copy && !needs_manifest(state) && find_covering_object(state, {}) != nullptr);

@@ -153,7 +153,8 @@ class VersionExport final : public Operation<> {
   }
 
   void check_object() {
-    if (!may_evict_ || record_.copy.get_stored_size() == 0) return merge_local_state();
+    if (!may_evict_ || record_.copy.get_stored_size() == 0 || version_.state.is_retained(*object_))
+      return merge_local_state();
     if (context_.jobs.get_time() < evidence_expiry_time_) return evict_copy();
     // The speculative bytes of a repeated upload, which has the object read anyway.
     if (object_->is_copy && !object_->is_partial &&

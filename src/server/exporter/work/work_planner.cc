@@ -128,8 +128,8 @@ std::optional<Work> WorkPlanner::plan_export(const storage::UploadRecord& record
   if ((must_write || !context_.target->has_reliable_tags()) && size > kMaxSmallSize) {
     work.class_index = size > context_.config.part_bytes ? kMultipart : kSinglePart;
   }
-  const bool has_object = find_covering_object(state, record.copy) != nullptr;
-  if (must_write || (has_object && needs_manifest(state))) {
+  const storage::ExportRecord* object = find_covering_object(state, record.copy);
+  if (must_write || (object != nullptr && needs_manifest(state))) {
     if (state.is_complete()) {
       work.start_unix_seconds = get_completion_seconds(record, state.completions.back());
     }
@@ -138,7 +138,9 @@ std::optional<Work> WorkPlanner::plan_export(const storage::UploadRecord& record
   // The scrub requeues skipped evictions only if it has run while the target was not external.
   // Until it can, the queue is paused and keeps them.
   const bool is_undecided = context_.config.evict && context_.is_export_paused();
-  if (!has_object || size == 0 || !(context_.may_evict() || is_undecided)) return std::nullopt;
+  if (object == nullptr || state.is_retained(*object) || size == 0 ||
+      !(context_.may_evict() || is_undecided))
+    return std::nullopt;
   work = add_replica_delay(work, truck, 0);
   work.delay = {};  // Every replica evicts its own copy.
   return work;
