@@ -161,11 +161,12 @@ def test_fails_until_the_archive_has_deleted_the_objects(testbed):
 def test_failures_of_exported_versions_do_not_stop_the_erasure_of_local_bytes(testbed):
     stub = S3Stub(testbed)
     tier = IngestTier(testbed, make_config(stub))
-    tier.send_files(write_files(testbed, {f"clip-{index}": 10 for index in range(100)}))
-    tier.wait_for_metric("exported_uploads", 100)
+    file_count = 1050  # More than the first page, whose removals all run at once.
+    tier.send_files(write_files(testbed, {f"clip-{index}": 10 for index in range(file_count)}))
+    tier.wait_for_metric("exported_uploads", file_count)
     leave_marked_prefix(tier)
     stub.intercept_request = lambda request: (
-        make_error(503, "SlowDown") if request.method == "DELETE" else None)
+        make_error(503, "SlowDown") if request.method in ("DELETE", "POST") else None)
     run_erase(tier.servers[0], "--truck", "truck-1", "--yes", expected_exit_code=75)
     names = list_names(tier.servers[0])
     assert names and ("truck-1", "engine.log") not in names
@@ -181,3 +182,17 @@ def test_failures_of_exported_versions_do_not_stop_the_erasure_of_local_bytes(te
 def test_refuses_a_selection_that_may_be_a_mistake(testbed, arguments):
     [server] = IngestTier(testbed, "").servers
     assert server.run_admin("erase", *arguments).returncode == 2
+
+
+def test_batch_answers_for_each_version_and_refuses_unequal_lists(testbed):
+    tier = IngestTier(testbed, "")
+    server = tier.servers[0]
+    tier.send_files(write_files(testbed, {"a": 10, "b": 10, "c": 10}))
+    ids = {upload["name"]: upload["upload_id"] for upload in list_uploads(server)}
+    parameters = [("truck", "truck-1")]
+    for name, upload_id in (("c", ids["c"]), ("absent", ids["b"]), ("a", ids["a"])):
+        parameters += [("name", name), ("upload_id", upload_id)]
+    assert "as often" in call_api(server, "/v1/uploads", parameters[:-1], "DELETE", 400)["message"]
+    results = call_api(server, "/v1/uploads", parameters, "DELETE")["results"]
+    assert [result.get("cause") for result in results] == [None, "not_found", None]
+    assert list_names(server) == [("truck-1", "b")]

@@ -162,3 +162,17 @@ def test_status_and_a_waiting_request_say_why_a_truck_is_behind(testbed):
     path.unlink()
     agent.add_file("large", 20_000_000)
     wait_for_truck(server, lambda truck: truck["blocked_by"] == "quota")
+
+
+def test_request_spans_batches_and_a_truck_at_its_limit_stops_no_other(testbed):
+    server = IngestTier(testbed, "", 1).servers[0]
+    parameters = [("pattern", "*"), ("truck", "full")]
+    while "cause" not in call_api(server, "/v1/requests/batch", parameters, "POST")["results"][0]:
+        pass
+    call_api(server, "/v1/requests/batch", [*parameters, ("truck", "full")], "POST", 400)
+    trucks = [f"truck-{index}" for index in range(100)]
+    result = server.run_admin("request", "--json", *(f"--truck={name}" for name in trucks),
+                              "--truck=full", "*")
+    assert result.returncode == 1 and "failed for 1 of 101 trucks" in result.stderr
+    rows = [json.loads(line) for line in result.stdout.splitlines()]
+    assert sorted(row["truck"] for row in rows) == sorted(trucks)

@@ -12,7 +12,7 @@ import yaml  # type: ignore[import]
 from harness import REPOSITORY_ROOT
 from harness.testbed import Server
 
-Parameters = dict[str, Any] | None
+Parameters = dict[str, Any] | list[tuple[str, Any]] | None
 
 
 def forbid_undocumented_fields(node: Any) -> Any:
