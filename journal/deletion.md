@@ -71,7 +71,6 @@ Resuming on every loss after a refusal was the first idea. It would delete an al
 
 - While the archive is down, an exported version stays listed until the replicas can decide; 0.2.1 hid it at once. `ObjectOfARemovedAttemptIsNoCopy` used that to
   get a tombstone without a purge, and now fails the purge directly. `TombstoneCoversOnlyTheAttemptsThatItSaw` now drops only the tombstone's messages.
-- A version without a manifest is decided in the index alone, so that an outage does not keep the disks full, and so is any version while the archive is full. An executor
-  that is paused across a restore of all replicas could then [still commit its tombstone](bugs/delayed_tombstone_ignores_hold_after_restore.md).
-- A DELETE whose reply was lost can outlast a lock and then a new hold. It cannot be recalled, but [the hold could copy the object](bugs/delayed_delete_outlasts_hold.md).
+- A version without a manifest is decided in the index alone, so that an outage does not keep the disks full, and so is any version while the archive is full. So [only a replica executes a deletion](bugs/delayed_tombstone_ignores_hold_after_restore.md).
+- A DELETE whose reply was lost can outlast a lock and then a new hold, so [the hold returns the bytes to the replicas](bugs/delayed_delete_outlasts_hold.md).
 - `hold add` lists the truck's matching versions within one request.

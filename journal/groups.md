@@ -29,8 +29,17 @@ A stopped rollout is withdrawn from all its trucks. Leaving it on those that had
 
 ## Requests to many trucks
 
-The client resolves the selector and sends one request for each truck, on 32 connections. A batch operation would be faster, but this way `access.log` names each truck, a truck at its
-limit of open requests stops no other, and cancellation and the console needed no change.
+The client first sent one request for each truck, on 32 connections. Nearly each rewrote a document file on three servers, so 1,200 trucks took 1.0 s on 8 idle cores and 4.1 s on a busy machine.
+A batch is one write, of at most 256 files: 0.34 to 0.71 s on the idle cores. Its query names each truck in `access.log`, and each truck has its own result. A request is not idempotent, so a
+batch that misses the peers' timeout cannot be repeated in parts, as labels are; a first batch of 32 measures the disks instead.
+
+## The status of a whole fleet
+
+120,000 trucks are 140 MB of JSON. On 8 idle cores at `-O1`, `fleet status` took 9.1 to 10.8 s, of which the client parsed and formatted for 7.2 to 8.6 s between its requests. The cursor now
+precedes the trucks, so the client asks for the next page at once and parses up to eight in parallel. The servers exchange each truck as they store it, and decode equal bytes once; before, a truck was decoded five times
+and encoded twice. Together: 2.0 to 2.2 s in six runs, while the servers also refilled listings. That is just above the target of 2 s. The gain of each change alone, and `-O2`, were not measured.
+
+What remains is the chain of pages, each of which needs its predecessor's cursor, and 6 s of the client's CPU in nlohmann::json. With fewer than four cores that dominates again.
 
 ## Why a truck is behind
 

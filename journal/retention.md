@@ -40,8 +40,20 @@ The target of 3,000 is missed with an archive. The first truck has a third of th
 bucket without versioning, are not measured on an idle machine. The profile has no single cause: each version costs five commits on three replicas, and allocation
 takes a quarter of the servers' time. A commit per batch would be the next step.
 
-`erase` still sends one request per version, and now pays for three commits and five reads where it had one of each: 1,542 to 1,818 files/s without an archive,
-where 0.2.1 had 3,800 to 4,200 on another machine, and 274 to 295 with MinIO. A request that removes a page would recover that.
+`erase` sent one request per version, and paid for three commits and five reads where 0.2.1 had one of each: 1,542 to 1,818 files/s without an archive,
+where 0.2.1 had 3,800 to 4,200 on another machine, and 274 to 295 with MinIO. It now sends up to 128 versions of a truck in a request, which share one deletion.
+A version that needs a fence takes the single path. One run each, with 8,000 files, on 8 idle cores at `-O1`:
+
+| Files/s (servers' CPU per file) | Single requests | Batches |
+|---|---|---|
+| `erase` without an archive | 875 (4.6 ms) | 2,677 (1.2 ms) |
+| `erase`, versioned MinIO | 238 (10.0 ms) | 737 (2.7 ms) |
+| Retention, versioned MinIO, whose path is unchanged | 1,379 (2.3 ms) | 1,439 (2.0 ms) |
+
+MinIO is not the limit. On the same cores, `DeleteObjects` of 250 keys removes 4,700 versions a second with four requests at once, and 8,500 with twelve; without versioning, 4,800 and 10,100.
+Retention keeps the busiest ingest thread running for 3.6 of its 5.5 s, which alone caps it at 2,200 files/s. The profile is flat: allocation, copies and destructors of `UploadState`.
+MinIO takes another 1 ms of CPU per file, so the eight cores allow 2,700. The target needs fewer messages and store calls per version: one `SyncRequest` per batch and phase.
+`erase` also waits for each page before it lists the next.
 
 ## The simulation
 
@@ -49,3 +61,8 @@ A server ticks four times a second, so years cannot be run event by event. `haul
 oscillator, about four years in a seed, while the faults, the clock steps and the commands of `PolicyLoad` go on. `PolicyChecker` passes each deletion by a rule
 to the checker of true ages. The seeds found a version that could never be deleted, and two faults of the checks: the audit did not wait for a takeover, and the history
 checker rejected a commit that followed a permitted fall of the offset on a damaged single server.
+
+A skip is a pause of everything, also of requests in flight. Two seeds from 5000 on failed for that reason, in [one open bug](bugs/skipped_time_fails_retention_seeds.md).
+
+One run of seeds 1 to 5 ended with a segmentation fault in seed 3. A review of the callbacks of decisions, deletions, takeovers, holds, the scan and `PolicyLoad` found no dangling reference,
+and no later seed has crashed. The cause is unknown. That seed was the third of its process, so a reproduction needs `--seed 1 --count 5`, at about 3b735549, under AddressSanitizer.
