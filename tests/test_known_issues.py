@@ -18,7 +18,8 @@ DIRECTORY = REPOSITORY_ROOT / "tests/known_issues"
 SCRIPT_NAMES = sorted(f"{path.parent.name}/{path.stem}" for path in DIRECTORY.glob("*/*.py")
                       if not path.name.startswith("harness"))
 # These depend on a race, the kernel or the machine's speed, so they may pass.
-INTERMITTENT_NAMES = ("overload/slow_trucks_collapse_throughput",)
+INTERMITTENT_NAMES = ("overload/resident_memory_exceeds_limit",
+                      "overload/slow_trucks_collapse_throughput")
 
 
 class BugShown(Exception):

@@ -1,19 +1,17 @@
-"""A server with the least `limits.memory`, under many striping trucks."""
+"""A server with the least `limits.memory`, under many trucks."""
 
 import time
 
 import pytest
 
-from harness import wait_until
+from harness import wait_until, write_random_file
 from harness.ingest_tier import IngestTier, list_uploads
 
 MEMORY_LIMIT = 64 << 20
 TRUCK_COUNT = 2000
 LINK = {"rate_mbit": 0.1, "rtt_ms": 20, "queue_ms": 500}
 SIZE_BEFORE_STALL = 250_000  # What both links carry in 10 s.
-# docs/configuration.md states these beside the limit.
-CONNECTION_SIZE = 5000
-OPEN_UPLOAD_SIZE = 10_000
+MAX_GROWTH = 1.1 * MEMORY_LIMIT  # See docs/configuration.md.
 
 
 def test_striping_trucks_with_a_stalled_link_all_finish_within_the_limit(testbed):
@@ -42,8 +40,43 @@ def test_striping_trucks_with_a_stalled_link_all_finish_within_the_limit(testbed
                                    if upload["committed_offset"] > SIZE_BEFORE_STALL})
     wait_until(has_every_truck_passed_its_stall, "every truck to pass its stall", 300)
     assert max_connection_count > 1.5 * TRUCK_COUNT
-    state_size = max_connection_count * CONNECTION_SIZE + TRUCK_COUNT * OPEN_UPLOAD_SIZE
-    growth = peak_memory - idle_memory
-    assert growth < MEMORY_LIMIT + state_size
-    if growth > MEMORY_LIMIT:
-        pytest.xfail(f"known issue: limits.memory omits connections and open uploads ({growth=})")
+    assert peak_memory - idle_memory < MAX_GROWTH
+
+
+@pytest.mark.exclusive
+def test_trucks_that_need_more_connections_than_the_limit_allows_stay_within_it(testbed):
+    truck_count = 6000
+    tier = IngestTier(testbed, f"[limits]\nmemory = {MEMORY_LIMIT}\n")
+    server = tier.servers[0]
+    idle_memory = server.process.get_peak_memory()
+    link = LINK | {"rate_mbit": 0.05}
+    workload_path = testbed.write_workload({"paths": [
+        {"name": "modem", **link},
+        {"name": "stripped", **link, "middleboxes": [{"type": "strip_options"}]}]})
+    load = testbed.start_haul(
+        "load", "--network", "udp", "--server", server.address, "--threads", 3,
+        "--ca-dir", testbed.authority_directory, "--trucks", truck_count,
+        "--connections", truck_count, "--busy-connections", truck_count, "--duration", 30,
+        "--drain", 0, "--workload", workload_path, "--file-size", "2MB")
+    assert load.wait(300) == 0, load.describe()
+    assert tier.sum_metric("committed_bytes_total") > 0
+    assert server.process.get_peak_memory() - idle_memory < MAX_GROWTH
+
+
+def test_slow_connections_that_fill_the_memory_do_not_stop_another_truck(testbed):
+    tier = IngestTier(testbed, f"[limits]\nmemory = {MEMORY_LIMIT}\n")
+    idle_memory = tier.servers[0].process.get_peak_memory()
+    testbed.start_haul(
+        "load", "--network", "udp", "--server", tier.servers[0].address, "--threads", 2,
+        "--ca-dir", testbed.authority_directory, "--connections", 2000, "--busy-connections", 2000,
+        "--truck-mbit", 0.05, "--loss", 0.05, "--rtt-ms", 100, "--file-size", "5MB",
+        "--duration", 600)
+    # In the first round of time slices, and several rounds later.
+    for preemption_count in (200, 6000):
+        wait_until(lambda: time.sleep(1) or tier.sum_metric("preemptions_total") > preemption_count,
+                   f"{preemption_count} preemptions", 300)
+        assert tier.sum_metric("waiting_trucks") > 0
+        path = testbed.make_path("clip")
+        write_random_file(path, 5_000_000)
+        assert tier.start_send([path]).wait(15) == 0
+    assert tier.servers[0].process.get_peak_memory() - idle_memory < MAX_GROWTH

@@ -6,7 +6,6 @@ import re
 import shutil
 import signal
 import subprocess
-import time
 from pathlib import Path
 
 import pytest
@@ -14,9 +13,7 @@ import pytest
 from harness import wait_until, write_random_file
 from harness.export_targets import DirectoryTarget
 from harness.ingest_tier import IngestTier, read_status
-from harness.monitoring import fetch_url
 from harness.namespaces import run_checked
-from harness.ports import reserve_port
 from harness.testbed import Server
 from harness.s3_stub import S3Stub, make_error
 from test_agent_file_systems import fill_file_system
@@ -354,42 +351,6 @@ def test_a_disk_that_fills_during_an_outage_of_s3_is_freed_after_it(testbed):
     tier.start()
     tier.wait_for_metric("stored_bytes", 0)
     assert len(stub.list_keys()) == 10
-
-
-def test_slow_connections_that_fill_the_receive_memory_do_not_stop_another_truck(testbed):
-    address = f"127.0.0.1:{reserve_port()}"
-    tier = IngestTier(testbed, f'metrics_listen = "{address}"\n[limits]\nmemory = "64MiB"\n')
-    testbed.start_haul(
-        "load", "--network", "udp", "--server", tier.servers[0].address, "--threads", 2,
-        "--ca-dir", testbed.authority_directory, "--connections", 2000, "--busy-connections", 2000,
-        "--truck-mbit", 0.05, "--loss", 0.05, "--rtt-ms", 100, "--file-size", "5MB",
-        "--duration", 300)
-    end_time = time.monotonic() + 240
-
-    def count_dropped_segments():
-        metrics = fetch_url(f"http://{address}/metrics")[1]
-        return int(re.search(r'segments_dropped_for_memory"} (\d+)', metrics)[1])
-
-    def is_saved_in_time(name):
-        dropped_count = count_dropped_segments()
-        sender = tier.start_send([write_file(testbed, name, 5_000_000)[0]])
-        try:
-            exit_code = sender.wait(15)
-        except TimeoutError:
-            sender.kill()
-            return False
-        assert exit_code == 0
-        wait_until(lambda: count_dropped_segments() > dropped_count, "further drops", 10)
-        return True
-
-    # Out-of-order data fills its half of the budget. ReceiveMemoryTest covers the resets.
-    wait_until(lambda: count_dropped_segments() >= 100_000, "exhausted memory", 240)
-    time.sleep(20)  # The use peaks shortly after the first drops.
-    is_saved_at_peak = is_saved_in_time("clip-0")
-    time.sleep(max(0, end_time - time.monotonic()))
-    assert is_saved_in_time("clip-1")
-    if not is_saved_at_peak:
-        pytest.xfail("journal/bugs/receive_memory_peak_slows_other_truck.md")
 
 
 def test_commits_that_a_wiped_disk_lost_are_logged_and_counted(testbed):

@@ -1,23 +1,8 @@
 #include "server/service/handshake_pool.h"
 
-#include <sys/resource.h>
-#include <unistd.h>
-
 #include <utility>
 
 namespace haul::server {
-namespace {
-
-constexpr int kNiceIncrement = 10;
-
-// Linux keeps a nice value for each thread. A failure leaves the priority as it is.
-void lower_thread_priority() {
-  thread_local bool is_lowered = false;
-  if (std::exchange(is_lowered, true)) return;
-  setpriority(PRIO_PROCESS, gettid(), getpriority(PRIO_PROCESS, gettid()) + kNiceIncrement);
-}
-
-}  // namespace
 
 tls::Executor HandshakePool::make_executor(runtime::EventLoop& loop) {
   return [this, &loop](tls::HandshakeJob job) {
@@ -34,7 +19,6 @@ tls::Executor HandshakePool::make_executor(runtime::EventLoop& loop) {
 }
 
 void HandshakePool::run_next_job() {
-  lower_thread_priority();
   std::unique_lock lock(mutex_);
   auto& queue = later_steps_.empty() ? first_steps_ : later_steps_;
   runtime::Callback job = std::move(queue.front());

@@ -9,8 +9,8 @@
 
 namespace haul::server {
 
-// The threads yield to packet and disk threads. Under overload they finish the handshakes that they
-// have begun before they begin others; see journal/tls-handshakes.md. Thread-safe.
+// Under overload the threads finish the handshakes that they have begun before they begin others;
+// see journal/tls-handshakes.md. Thread-safe.
 class HandshakePool {
  public:
   explicit HandshakePool(std::size_t thread_count) : workers_(thread_count, "haul-tls") {}

@@ -1,27 +1,34 @@
 #include "server/service/ingest_shard.h"
 
+#include "server/service/memory_plan.h"
+
 namespace haul::server {
 namespace {
 
 // A pool can outlive its last session, and the truck's next one must find it.
 constexpr Duration kAssignmentLingerTime = 2 * upload::PoolTable::kLingerTime;
+constexpr Duration kMemoryPlanInterval = 250ms;
 
 upload::ServerConfig make_pool_config(std::uint32_t index, const StartupSettings& startup) {
   const upload::ServerConfig total;
   return {.shard_index = index,
           .max_open_upload_count = startup.divide_among_shards(total.max_open_upload_count),
           .max_reassembly_bytes = startup.divide_among_shards(startup.get_reassembly_memory()),
-          .open_credit_budget = startup.divide_among_shards(total.open_credit_budget),
+          .open_credit_budget =
+              startup.divide_among_shards(compute_open_credit_budget(startup.memory_limit)),
           .crowded_session_count = startup.max_connection_count * 7 / 8};
 }
 
 }  // namespace
 
 IngestShard::IngestShard(std::uint32_t index, const Environment& environment,
-                         runtime::EventLoop& loop, upload::SessionTable& sessions)
+                         runtime::EventLoop& loop, mptcp::Endpoint& endpoint,
+                         upload::SessionTable& sessions)
     : index_(index),
+      startup_(environment.startup),
       directory_(environment.directory),
       loop_(loop),
+      endpoint_(endpoint),
       sessions_(sessions),
       requests_(loop, environment.ingest_loop, environment.request_sink),
       replies_(environment.ingest_loop, loop, std::bind_front(&IngestShard::handle_reply, this)),
@@ -85,10 +92,23 @@ void IngestShard::flush_messages() {
   for (runtime::Channel<Message>& channel : channels_) channel.flush();
 }
 
+void IngestShard::apply_memory_plan(TimePoint now) {
+  memory_plan_time_ = now + kMemoryPlanInterval;
+  const MemoryPlan plan =
+      plan_memory(startup_, endpoint_.get_connection_count(), endpoint_.get_subflow_count());
+  endpoint_.set_memory_limit(plan.receive_bytes);
+  pools_.set_memory_limits(plan.admitted_pool_count, plan.reassembly_bytes);
+  pools_.end_spare_sessions(now, plan.excess_session_count);
+  sessions_.end_waiting_handshakes(plan.excess_handshake_count);
+}
+
 // The sessions run twice, so that a range and its receipt take one turn.
 void IngestShard::process(TimePoint now) {
+  if (now >= memory_plan_time_) apply_memory_plan(now);
+  if (const auto delay = endpoint_.take_input_delay()) pools_.record_input_delay(*delay);
   sessions_.process(now);
   pools_.process(now);
+  batcher_.set_overloaded(pools_.is_overloaded());
   batcher_.process(now);
   sessions_.process(now);
   for (; !ended_sessions_.empty() && ended_sessions_.front().first <= now;

@@ -8,6 +8,7 @@
 #include "server/cluster/quorum/append_batcher.h"
 #include "server/service/settings.h"
 #include "server/service/shard_directory.h"
+#include "transport/mptcp/endpoint.h"
 #include "upload/server/pool_table.h"
 #include "upload/server/session_table.h"
 
@@ -25,7 +26,7 @@ class IngestShard final : private Task {
   };
 
   IngestShard(std::uint32_t index, const Environment& environment, runtime::EventLoop& loop,
-              upload::SessionTable& sessions);
+              mptcp::Endpoint& endpoint, upload::SessionTable& sessions);
   // Call it with every shard, this one included, in the order of their indexes.
   void connect_shard(IngestShard& other);
 
@@ -44,12 +45,16 @@ class IngestShard final : private Task {
   void route_output(upload::SessionOutput output);
   void handle_message(Message message);
   void handle_reply(ingest::IngestReply reply);
+  void apply_memory_plan(TimePoint now);
   void process(TimePoint now) override;
   [[nodiscard]] TimePoint get_next_deadline() const override;
 
   const std::uint32_t index_;
+  const StartupSettings startup_;
+  TimePoint memory_plan_time_;  // Of the next.
   ShardDirectory& directory_;
   runtime::EventLoop& loop_;
+  mptcp::Endpoint& endpoint_;
   upload::SessionTable& sessions_;
   absl::flat_hash_map<upload::SessionId, ShardDirectory::Entry*>
       trucks_;  // Of this thread's sessions.

@@ -8,6 +8,8 @@
 
 #include <algorithm>
 #include <fstream>
+#include <map>
+#include <utility>
 
 #include "base/text.h"
 
@@ -133,6 +135,35 @@ struct TruckFamilies {
   }
 };
 
+// A sample takes ten times the memory of its text, so each page is formatted by itself.
+std::string format_truck_metrics(const TruckRegistry& trucks) {
+  constexpr std::size_t kPageSize = 128;
+  std::map<std::string, std::string> texts;  // By family.
+  std::size_t truck_count = 0;
+  for (admin::TruckPage page{.next = ""}; page.next && truck_count < kMaxScrapedTruckCount;) {
+    page = trucks.list_trucks(*page.next, kPageSize);
+    TruckFamilies truck;
+    for (const admin::TruckStatus& entry : page.trucks) {
+      // A truck that is out of service raises no alert.
+      if (!trucks.is_revoked(entry)) truck.add_truck(entry);
+    }
+    truck_count += truck.contact.metric.size();
+    for (const auto* family :
+         {&truck.contact, &truck.files, &truck.bytes, &truck.used, &truck.capacity, &truck.dropped,
+          &truck.links, &truck.fallbacks, &truck.month_bytes, &truck.exhausted_quotas,
+          &truck.refused_documents, &truck.expiry}) {
+      if (family->metric.empty()) continue;
+      const std::string page_text = prometheus::TextSerializer().Serialize({*family});
+      std::string& text = texts[family->name];
+      // Only the first page keeps the lines HELP and TYPE.
+      text.append(page_text, text.empty() ? 0 : page_text.find('\n' + family->name) + 1);
+    }
+  }
+  std::string text;
+  for (auto& [name, family_text] : texts) text += std::exchange(family_text, {});
+  return text;
+}
+
 }  // namespace
 
 void MetricSet::add(std::string_view name, std::string_view help, std::uint64_t value,
@@ -190,6 +221,12 @@ void add_upload_metrics(const upload::UploadCounters& upload, MetricSet& metrics
               upload.reassembly_bytes);
   metrics.add("rejected_bytes_total", "File bytes discarded for lack of reassembly memory.",
               upload.rejected_bytes);
+  metrics.add("waiting_trucks", "Connection pools that an overload makes wait for a time slice.",
+              upload.waiting_pool_count);
+  metrics.add("admitted_trucks_limit", "Connection pools that may send at once.",
+              upload.admitted_pool_limit);
+  metrics.add("preemptions_total", "Time slices that were ended for other trucks.",
+              upload.preemption_count);
   for (const auto& [event, count] : {std::pair("opened", upload.opened_upload_count),
                                      std::pair("completed", upload.completed_upload_count),
                                      std::pair("failed", upload.failed_upload_count)}) {
@@ -289,21 +326,7 @@ std::string format_prometheus_text(const admin::ServerStatus& status, const Truc
                  value, name == metric.name ? 1 : 1e-6);
     }
   }
-  TruckFamilies truck;
-  for (admin::TruckPage page{.next = ""};
-       page.next && truck.contact.metric.size() < kMaxScrapedTruckCount;) {
-    page = trucks.list_trucks(*page.next);
-    for (const admin::TruckStatus& entry : page.trucks) {
-      // A truck that is out of service raises no alert.
-      if (!trucks.is_revoked(entry)) truck.add_truck(entry);
-    }
-  }
-  for (auto* family : {&truck.contact, &truck.files, &truck.bytes, &truck.used, &truck.capacity,
-                       &truck.dropped, &truck.links, &truck.fallbacks, &truck.month_bytes,
-                       &truck.exhausted_quotas, &truck.refused_documents, &truck.expiry}) {
-    if (!family->metric.empty()) families.push_back(std::move(*family));
-  }
-  return prometheus::TextSerializer().Serialize(families);
+  return prometheus::TextSerializer().Serialize(families) + format_truck_metrics(trucks);
 }
 
 }  // namespace haul::server

@@ -9,6 +9,7 @@
 #include "os/config/required_setting.h"
 #include "server/cluster/io/map_json.h"
 #include "server/service/export_settings.h"
+#include "server/service/memory_plan.h"
 #include "transport/mptcp/steering.h"
 
 namespace haul::server {
@@ -65,6 +66,8 @@ void apply_memory_limit(Settings& settings) {
   const auto limit_to_share = [&](std::uint64_t& byte_count, std::uint64_t divisor) {
     byte_count = std::min(byte_count, startup.get_shared_memory() / divisor);
   };
+  startup.max_connection_count =
+      std::min(startup.max_connection_count, compute_max_connection_count(startup.memory_limit));
   settings.store.segment_writer_count =
       std::max<std::uint32_t>(startup.get_batch_memory() / storage::kBatchBufferSize, 1);
   // The store must start writing before the sessions stop reading.

@@ -34,7 +34,7 @@ Shard::Shard(std::uint32_t index, const Environment& environment, const Settings
           make_upload_config(index, settings.startup, tls_context_),
           [this](upload::SessionInput input) { ingest_.route_input(std::move(input)); },
           make_hooks(environment)),
-      ingest_(index, environment.ingest, loop_, sessions_) {
+      ingest_(index, environment.ingest, loop_, endpoint_, sessions_) {
   tls_context_->set_revoked_trucks(settings.revoked_trucks);
   environment.host.listen(index, [this](TimePoint now, mptcp::StreamPtr stream) {
     sessions_.accept_stream(now, std::move(stream));

@@ -7,6 +7,7 @@
 #include "tools/simulation/fault_timeline.h"
 #include "tools/simulation/random_draw.h"
 #include "tools/simulation/simulated_cluster.h"
+#include "tools/simulation/slow_truck_run.h"
 
 namespace haul::simulation {
 namespace {
@@ -31,7 +32,8 @@ ClusterShape draw_overload_shape(std::uint64_t seed) {
           .truck_rtt = draw_log_uniform(random, 10ms, 100ms),
           .commit_check_probability = 0,
           .costs = kOverloadCosts,
-          .open_credit_budget = upload::ServerConfig().open_credit_budget / kOverloadScale};
+          .open_credit_budget = upload::ServerConfig().open_credit_budget / kOverloadScale,
+          .min_admitted_pool_count = kOverloadMinPoolCount};
 }
 
 class OverloadRun {
@@ -176,6 +178,8 @@ class OverloadRun {
 
 }  // namespace
 
-ClusterRunResult run_overload(std::uint64_t seed) { return OverloadRun(seed).run(); }
+ClusterRunResult run_overload(std::uint64_t seed) {
+  return seed % 4 == 3 ? run_slow_trucks(seed) : OverloadRun(seed).run();
+}
 
 }  // namespace haul::simulation

@@ -87,6 +87,12 @@ TEST(OverloadTest, BacklogOfSmallFilesKeepsTheGoodput) {
   EXPECT_THAT(result.violations, testing::IsEmpty()) << result.log;
 }
 
+TEST(OverloadTest, SlowTrucksThatOfferTwiceTheCapacityTakeTurns) {
+  const ClusterRunResult result = run_overload(7);
+  EXPECT_THAT(result.log, testing::ContainsRegex("waiting_pool_count=[1-9]"));
+  EXPECT_THAT(result.violations, testing::IsEmpty()) << result.log;
+}
+
 TEST(RandomRunTest, OneSeedReproducesARun) {
   for (std::uint64_t seed = 1; seed <= 5; ++seed) {
     EXPECT_EQ(run_transport_seed(seed), run_transport_seed(seed));

@@ -80,9 +80,11 @@ SimulatedCluster::SimulatedCluster(const ClusterShape& shape)
 }
 
 SimulatedServerConfig SimulatedCluster::make_server_config(std::size_t index) {
-  SimulatedServerConfig config{.index = index,
-                               .costs = shape_.costs,
-                               .upload = {.open_credit_budget = shape_.open_credit_budget}};
+  SimulatedServerConfig config{
+      .index = index,
+      .costs = shape_.costs,
+      .upload = {.open_credit_budget = shape_.open_credit_budget,
+                 .min_admitted_pool_count = shape_.min_admitted_pool_count}};
   config.handle_reservation =
       std::bind_front(&DurabilityChecker::record_reservation, &durability_checker_);
   config.handle_open = std::bind_front(&DurabilityChecker::record_open, &durability_checker_);

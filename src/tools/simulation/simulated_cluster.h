@@ -48,6 +48,7 @@ struct ClusterShape {
   double commit_check_probability = 1;
   ServerCosts costs;
   std::size_t open_credit_budget = upload::ServerConfig().open_credit_budget;
+  std::size_t min_admitted_pool_count = upload::ServerConfig().min_admitted_pool_count;
 
   [[nodiscard]] std::size_t get_process_count() const {
     return truck_count * (has_second_writers ? 2 : 1);

@@ -201,7 +201,11 @@ void SimulatedServer::process(TimePoint now) {
   process_->store->process(now);
   process_->node->process(now);
   if (process_->exporter) process_->exporter->process(now);
+  if (const auto delay = process_->endpoint.take_input_delay()) {
+    process_->server->record_input_delay(*delay);
+  }
   process_->server->process(now);
+  process_->batcher->set_overloaded(process_->server->is_overloaded());
   process_->batcher->process(now);
   process_->endpoint.transmit(now, sink_);
   cpu_time_ += turn_cost_;
@@ -234,11 +238,14 @@ void SimulatedServer::handle_packet(std::size_t path_index, Bytes packet) {
   if (!is_paused_ && config_.costs.packet_limit == Duration()) {
     process_->endpoint.handle_packet(world_.get_time(), route, packet);
   } else if (process_->packet_deliveries.size() < kMaxQueuedPacketCount) {
-    process_->packet_deliveries.emplace_back(
-        [this, route, copy = Buffer(packet.begin(), packet.end())] {
-          charge_cpu(config_.costs.per_packet, copy.size());
-          process_->endpoint.handle_packet(world_.get_time(), route, copy);
-        });
+    process_->packet_deliveries.emplace_back([this, route, arrival_time = world_.get_time(),
+                                              copy = Buffer(packet.begin(), packet.end())] {
+      if (config_.costs.packet_limit > Duration()) {
+        process_->endpoint.record_input_delay(world_.get_time() - arrival_time);
+      }
+      charge_cpu(config_.costs.per_packet, copy.size());
+      process_->endpoint.handle_packet(world_.get_time(), route, copy);
+    });
   }
   task_.wake();
 }

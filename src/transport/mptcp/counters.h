@@ -16,6 +16,7 @@ namespace haul::mptcp {
   X(kConnectionsOpened, "connections_opened")                                       \
   X(kConnectionsAccepted, "connections_accepted")                                   \
   X(kConnectionsRefused, "connections_refused")                                     \
+  X(kSynsDroppedForLoad, "syns_dropped_for_load")                                   \
   X(kSynCookiesSent, "syn_cookies_sent")                                            \
   X(kSynCookiesAccepted, "syn_cookies_accepted")                                    \
   X(kJoinsAttempted, "joins_attempted")                                             \

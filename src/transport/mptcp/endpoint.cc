@@ -110,6 +110,7 @@ class Endpoint::Implementation {
   Context context;
   std::unique_ptr<Listener> listener;
   TimePoint load_interval_end;
+  std::optional<Duration> min_input_delay;
   // Reused between calls.
   wire::Segment segment;
   std::vector<TimerWheel::Timer*> expired_timers;
@@ -234,10 +235,20 @@ void Endpoint::prefetch_flows(std::span<const Bytes> packets) const {
   for (const Connection* connection : connections) connection->prefetch_receive_buffer();
 }
 
+void Endpoint::set_memory_limit(std::size_t byte_count) {
+  implementation_->context.memory.limit = byte_count;
+}
+
 void Endpoint::record_input_delay(Duration delay) {
   Context& context = implementation_->context;
+  std::optional<Duration>& min_delay = implementation_->min_input_delay;
+  min_delay = std::min(delay, min_delay.value_or(delay));
   context.load.record_input_delay(delay, context.memory.nonempty_buffer_count);
   context.memory.max_window_size = context.load.get_max_window_size();
+}
+
+std::optional<Duration> Endpoint::take_input_delay() {
+  return std::exchange(implementation_->min_input_delay, std::nullopt);
 }
 
 void Endpoint::dispatch_events(TimePoint now) {

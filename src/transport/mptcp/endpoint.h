@@ -55,6 +55,8 @@ class Endpoint {
   void listen(ListenOptions options, AcceptHandler handler);
   // Applies to later handshakes, pending ones included.
   void set_join_policy(JoinPolicy policy);
+  // Replaces EndpointConfig::memory_limit. Buffers above a lower one keep their bytes.
+  void set_memory_limit(std::size_t byte_count);
   // While false, new connections are refused with a RST; joins are still accepted.
   void set_accepting(bool is_accepting);
 
@@ -66,6 +68,8 @@ class Endpoint {
   void prefetch_flows(std::span<const Bytes> packets) const;
   // How long the oldest packet of this turn has waited for the thread.
   void record_input_delay(Duration delay);
+  // The least of those delays since the last call, which is that of a standing backlog.
+  std::optional<Duration> take_input_delay();
   void dispatch_events(TimePoint now);
   void transmit(TimePoint now, PacketSink& sink);
   [[nodiscard]] TimePoint get_next_deadline() const;

@@ -31,6 +31,8 @@ void Listener::handle_segment(TimePoint now, const Route& route, const FlowKey& 
     handle_reset(request);
   } else if (segment.has_flag(wire::kAck)) {
     handle_ack(request);
+  } else if (segment.has_flag(wire::kSyn) && context_.load.should_drop_syns()) {
+    ++context_.counters[Counter::kSynsDroppedForLoad];
   } else if (segment.has_flag(wire::kSyn) && segment.options.mp_join_syn) {
     handle_join_syn(request);
   } else if (segment.has_flag(wire::kSyn)) {

@@ -32,8 +32,9 @@ constexpr std::size_t kMaxLimitedWindowSize = 256 * kKibibyte;
 }  // namespace
 
 void LoadController::record_input_delay(Duration delay, std::size_t sending_count) {
-  if (sending_count < kCrowdedConnectionCount) return;
   min_delay_ = std::min(delay, min_delay_.value_or(delay));
+  if (sending_count < kCrowdedConnectionCount) return;
+  has_many_senders_ = true;
   min_window_size_ = std::max(kMinTotalWindowSize / sending_count, kMinWindowSize);
   if (delay > kCriticalInputDelay) max_window_size_ = min_window_size_;
 }
@@ -44,7 +45,10 @@ void LoadController::finish_interval(std::uint64_t packet_count, std::size_t con
   is_busy_ = is_always_busy_ || count >= (is_crowded ? kCrowdedBusyPacketCount : kBusyPacketCount);
   ack_policy_ = is_busy_ ? kBusyAckPolicy : tcp::AckPolicy{};
 
-  const Duration delay = std::exchange(min_delay_, std::nullopt).value_or(0s);
+  const Duration backlog_delay = std::exchange(min_delay_, std::nullopt).value_or(0s);
+  backlog_interval_count_ =
+      is_crowded && backlog_delay > kCriticalInputDelay ? backlog_interval_count_ + 1 : 0;
+  const Duration delay = std::exchange(has_many_senders_, false) ? backlog_delay : 0s;
   if (delay > kTargetInputDelay) {
     max_window_size_ =
         std::max(std::min(max_window_size_, kMaxLimitedWindowSize / 4) / 4 * 3, min_window_size_);

@@ -2,6 +2,7 @@
 #pragma once
 
 #include <cstdint>
+#include <optional>
 
 #include "base/time.h"
 #include "transport/tcp/receiver.h"
@@ -22,11 +23,18 @@ class LoadController {
   // CPU time then counts for more than some milliseconds of delay.
   [[nodiscard]] bool is_busy() const { return is_busy_; }
   [[nodiscard]] const tcp::AckPolicy& get_ack_policy() const { return ack_policy_; }
+  // Behind a long backlog, openers replace their subflows and connections, which adds to it.
+  // Without an answer to their SYNs, they keep those that they have.
+  [[nodiscard]] bool should_drop_syns() const {
+    return backlog_interval_count_ % kSynIntervalCount != 0;
+  }
   // Of each subflow.
   [[nodiscard]] std::size_t get_max_window_size() const { return max_window_size_; }
 
  private:
   static constexpr std::size_t kUnlimited = UINT32_MAX;
+  // One of this many intervals answers SYNs whatever the backlog.
+  static constexpr std::uint32_t kSynIntervalCount = 8;
 
   bool is_always_busy_;
   bool is_busy_ = false;
@@ -34,7 +42,9 @@ class LoadController {
   std::size_t max_window_size_ = kUnlimited;
   std::size_t min_window_size_ = kUnlimited;
   std::uint64_t packet_count_ = 0;
-  std::optional<Duration> min_delay_;  // In this interval.
+  std::uint32_t backlog_interval_count_ = 0;  // In a row.
+  std::optional<Duration> min_delay_;         // In this interval.
+  bool has_many_senders_ = false;             // Likewise.
 };
 
 }  // namespace haul::mptcp

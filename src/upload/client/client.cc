@@ -2,6 +2,7 @@
 
 #include <algorithm>
 
+#include "upload/client/admission_state.h"
 #include "upload/client/report_sender.h"
 #include "upload/client/reservation.h"
 #include "upload/client/sender.h"
@@ -79,6 +80,7 @@ class Client::Implementation final : private Task, private mptcp::StreamObserver
   [[nodiscard]] ClientStatus get_status() const {
     ClientStatus status{pool_.get_status(last_process_time_, sender_.get_scheduler())};
     queue_.summarize(status);
+    admission_.describe_links(status);
     status.counters = {pool_.get_counters(), sender_.get_payload_bytes(),
                        sender_.get_encoded_bytes()};
     return status;
@@ -111,7 +113,7 @@ class Client::Implementation final : private Task, private mptcp::StreamObserver
   [[nodiscard]] TimePoint get_next_deadline() const override {
     if (needs_processing_) return TimePoint{};
     return std::min({pool_.get_next_deadline(), queue_.get_deadline(), close_time_,
-                     reports_.get_next_deadline()});
+                     reports_.get_next_deadline(), admission_.get_next_deadline()});
   }
 
   [[nodiscard]] bool is_server_silent(TimePoint now) const {
@@ -120,7 +122,9 @@ class Client::Implementation final : private Task, private mptcp::StreamObserver
 
   void receive_messages(TimePoint now) {
     const bool was_silent = is_server_silent(now);
-    for (const ReceivedMessage& message : pool_.receive_messages(now)) {
+    const std::vector<ReceivedMessage> messages = pool_.receive_messages(now);
+    update_admission(now);
+    for (const ReceivedMessage& message : messages) {
       sender_.handle_message(now, message);
       const auto* reply = std::get_if<UploadReply>(&message.body);
       if (reply == nullptr || !reservation_) continue;
@@ -129,6 +133,11 @@ class Client::Implementation final : private Task, private mptcp::StreamObserver
       }
     }
     if (was_silent && pool_.get_last_message_time() == now) queue_.extend_deadline(now);
+  }
+
+  void update_admission(TimePoint now) {
+    admission_.update_state(now, pool_, queue_);
+    sender_.set_min_priority(admission_.get_min_priority());
   }
 
   void finish_reservation(TimePoint now, const Expected<Ordinal>& ordinal) {
@@ -140,6 +149,10 @@ class Client::Implementation final : private Task, private mptcp::StreamObserver
     if (is_server_silent(now) && !pool_.is_working(now)) queue_.record_outage();
     queue_.check_deadline(now, sender_.is_waiting_locally(now), [&] {
       std::string cause = pool_.describe_stall(now);
+      if (cause.empty() && admission_.is_waiting()) {
+        cause = fmt::format("server {} is overloaded, and has told this truck to wait",
+                            pool_.get_server().to_string());
+      }
       if (cause.empty()) cause = sender_.get_reopen_cause();
       if (!cause.empty()) return cause;
       return fmt::format("server {} answers but does not commit", pool_.get_server().to_string());
@@ -173,7 +186,8 @@ class Client::Implementation final : private Task, private mptcp::StreamObserver
     const bool is_final = queue_.get_deadline() <= now + kFinalProbingTime;
     pool_.set_probe_interval(is_final ? kFinalProbeInterval : kProbeInterval);
     pool_.set_overtaking_upload(has_overtaking_upload());
-    pool_.supervise_connections(now, is_busy);
+    update_admission(now);
+    pool_.supervise_connections(now, is_busy && !admission_.is_waiting());
     if (const std::optional<Error> refusal = pool_.take_refusal()) {
       queue_.fail_pending_uploads(*refusal);
       if (reservation_) finish_reservation(now, make_unexpected(*refusal));
@@ -199,6 +213,8 @@ class Client::Implementation final : private Task, private mptcp::StreamObserver
     if (reservation_) {
       reservation_->send_request(now, pool_, [this] { return sender_.allocate_handle(); });
     }
+    update_admission(now);
+    admission_.send_heartbeats(now, pool_);
     LinkClaims& claims = driver_.get_link_claims();
     absl::InlinedVector<ConnectionState, 4> states;
     LinkClaims::Interfaces interface_ids;
@@ -237,6 +253,7 @@ class Client::Implementation final : private Task, private mptcp::StreamObserver
   UploadQueue queue_;
   ConnectionPool pool_;
   Sender sender_;
+  AdmissionState admission_;
   std::unique_ptr<Reservation> reservation_;
   ReservationHandler reservation_handler_;
   ClientDriver::Timer timer_;

@@ -95,6 +95,8 @@ void Connection::handle_message(TimePoint now, ServerMessage message,
     fail(Kind::kRewrite, {ErrorCause::kUnavailable,
                           fmt::format("a path altered the TLS record sent at stream offset {}",
                                       record->stream_offset)});
+  } else if (const auto* admission = std::get_if<Admission>(&message)) {
+    min_priority_ = admission->min_priority;
   } else if (const auto* close = std::get_if<SessionClose>(&message)) {
     fail(Kind::kServer, close->to_error());
   } else {

@@ -86,6 +86,8 @@ class Connection {
   [[nodiscard]] bool is_obstructed() const { return obstruction_time_ != kNever; }
   [[nodiscard]] bool has_path() const { return path_time_ == kNever; }
   [[nodiscard]] bool is_blocked() const { return progress_.is_blocked; }
+  // Of the last Admission message.
+  [[nodiscard]] std::optional<std::uint32_t> get_min_priority() const { return min_priority_; }
   [[nodiscard]] bool has_unconfirmed_bytes() const { return advance_time_ != kNever; }
   // The peer has acknowledged the handshake without finishing it, as an overloaded server does.
   [[nodiscard]] bool is_handshake_queued() const;
@@ -123,6 +125,7 @@ class Connection {
   mptcp::StreamStatus status_;
   Progress progress_;  // The last.
   std::optional<ConnectionFailure> failure_;
+  std::optional<std::uint32_t> min_priority_;
   Duration rtt_{};  // The lowest among the working paths.
   Duration probe_interval_{};
   Duration replacement_cost_{};  // A moving average of the time that kReplacementSize bytes take.

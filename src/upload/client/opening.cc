@@ -23,6 +23,7 @@ Opening::Opening(TimePoint now, Handle handle, const Upload& upload, OutgoingStr
       upload_id_(upload.id),
       ranges_(ranges),
       activity_time_(now),
+      priority_(upload.rank.priority),
       is_content_addressed_(is_content_addressed(upload)),
       may_have_prefix_(upload.received_offset > 0 ||
                        upload.open_count > (is_content_addressed_ ? 2 : 1) ||
@@ -48,7 +49,7 @@ void Opening::attach_connection(Connection& connection, const Upload& upload) {
            .upload_id = description.upload_id,
            .ordinal = upload.ordinal,
            .should_reserve = !description.supplies_ordinal,
-           .priority = upload.rank.priority,
+           .priority = priority_,
            .expected_size = upload.get_size(),
            .modification_time_ns = description.modification_time_ns,
            .known_committed_offset = upload.committed_offset,
@@ -177,7 +178,8 @@ Expected<> Opening::read_prefix(Upload& upload) const {
   return {};
 }
 
-void Opening::update_sendable_size(const Upload& upload, std::uint64_t speculative_size) {
+void Opening::update_sendable_size(const Upload& upload, std::uint64_t speculative_size,
+                                   bool must_wait) {
   // Once a server may hold a prefix, sending from 0 would probably only repeat it.
   const bool has_start_offset =
       !may_have_prefix_ || (is_content_addressed_ && ranges_.get_prefix_size() > 0);
@@ -186,6 +188,7 @@ void Opening::update_sendable_size(const Upload& upload, std::uint64_t speculati
                        ? upload.available_size
                        : std::min(upload.available_size,
                                   may_speculate ? ranges_.get_prefix_size() + speculative_size : 0);
+  if (must_wait) sendable_size_ = is_open() ? std::min(sendable_size_, upload.sent_offset) : 0;
   ranges_.set_size(sendable_size_);
 }
 

@@ -33,7 +33,8 @@ class Opening {
   // Returns the server's answer once, when the source has accepted it.
   Expected<std::optional<Opened>> check_opening(TimePoint now, Upload& upload);
   // Lets the scheduler assign what may be sent in this state.
-  void update_sendable_size(const Upload& upload, std::uint64_t speculative_size);
+  // With `must_wait`, that is no byte beyond those that have been sent.
+  void update_sendable_size(const Upload& upload, std::uint64_t speculative_size, bool must_wait);
 
   // The server has no room for bytes before it has opened the upload.
   void stop_speculation() { is_speculative_ = false; }
@@ -51,6 +52,7 @@ class Opening {
   // Of the last range, request or reply.
   [[nodiscard]] TimePoint get_activity_time() const { return activity_time_; }
   [[nodiscard]] UploadId get_upload_id() const { return upload_id_; }
+  [[nodiscard]] Priority get_priority() const { return priority_; }  // As the server knows it.
   [[nodiscard]] bool is_checking() const { return state_ == State::kChecking; }
   [[nodiscard]] bool is_open() const { return state_ == State::kOpen; }
   [[nodiscard]] const OutgoingStream& get_ranges() const { return ranges_; }
@@ -80,6 +82,7 @@ class Opening {
   std::optional<TimePoint> check_time_;
   std::optional<Duration> check_interval_;
   State state_ = State::kRequested;
+  Priority priority_;
   bool is_content_addressed_;
   bool may_have_prefix_;
   bool is_speculative_ = true;

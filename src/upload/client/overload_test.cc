@@ -103,11 +103,11 @@ TEST_P(OverloadedServersTest, ReceiveFewHandshakesFromIdleTrucks) {
 
 INSTANTIATE_TEST_SUITE_P(ServerCounts, OverloadedServersTest, testing::Values(1, 3));
 
-TEST_F(OverloadTest, ABoundedQueueRefusesTrucksUntilItsHandshakesCanFinish) {
+TEST_F(OverloadTest, ABoundedQueueMakesTrucksWaitUntilItsHandshakesCanFinish) {
   server_config_.max_queued_handshake_step_count = 10;
   run_trucks(1);
   EXPECT_EQ(saved_count_, kTruckCount);
-  EXPECT_GT(servers_[0].server->get_counters().refused_session_count, 0U);
+  EXPECT_EQ(count_opened_connections(), kTruckCount);
   EXPECT_LT(get_time(), 20s);
 }
 

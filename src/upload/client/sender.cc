@@ -135,7 +135,13 @@ void Sender::handle_failure(TimePoint now, Upload& upload, const Failed& failed)
   }
   const bool must_wait = error.is_temporary() && is_single_pass;
   if (!failed.should_reopen && !must_wait) return queue_.fail_upload(upload, server, error);
+  // The end of a time slice is no reason to try another server.
+  if (error.cause == ErrorCause::kOverloaded && min_priority_ > 0) return;
   delay_reopening(now, upload, error.message);
+}
+
+void Sender::set_min_priority(std::uint32_t priority) {
+  if (std::exchange(min_priority_, priority) != priority) update_time_ = TimePoint{};
 }
 
 // Growing delays make the pool try another server.
@@ -196,8 +202,9 @@ void Sender::update_openings(TimePoint now) {
 
 bool Sender::update_opening(TimePoint now, Opening& opening, Upload& upload, bool is_first) {
   if (!check_opening(now, opening, upload)) return false;
+  if (min_priority_ > 0 && opening.get_priority() != upload.rank.priority) return false;
   opening.update_connections(now, pool_, upload);
-  opening.update_sendable_size(upload, get_speculative_size(upload));
+  opening.update_sendable_size(upload, get_speculative_size(upload), must_wait(upload));
   scheduler_.set_rank(upload.handle, upload.rank);
   // The server closes a pool's handles with its last connection.
   if (opening.get_connection_ids().empty() && !pool_.is_welcomed()) {
@@ -274,7 +281,7 @@ void Sender::open_uploads(TimePoint now) {
           openings_.try_emplace(handle, now, handle, *upload, scheduler_.add_stream(handle, rank))
               .first->second;
       opening.attach_connection(*connection, *upload);
-      opening.update_sendable_size(*upload, get_speculative_size(*upload));
+      opening.update_sendable_size(*upload, get_speculative_size(*upload), must_wait(*upload));
     }
     const Opening& opening = openings_.at(upload->handle);
     const std::optional<Range> range = opening.get_ranges().find_unsent_range();

@@ -22,6 +22,8 @@ class Sender final : private RangeWriter {
   void handle_message(TimePoint now, const ReceivedMessage& message);
   // `states` describes the pool's connections.
   void send_uploads(TimePoint now, std::span<const ConnectionState> states);
+  // See Admission.
+  void set_min_priority(std::uint32_t priority);
   Handle allocate_handle() { return ++last_handle_; }
 
   [[nodiscard]] const RangeScheduler& get_scheduler() const { return scheduler_; }
@@ -54,6 +56,9 @@ class Sender final : private RangeWriter {
   void update_openings(TimePoint now);
   // Returns false if the handle must be closed.
   bool update_opening(TimePoint now, Opening& opening, Upload& upload, bool is_first);
+  [[nodiscard]] bool must_wait(const Upload& upload) const {
+    return upload.rank.priority < min_priority_;
+  }
   [[nodiscard]] std::uint64_t get_speculative_size(const Upload& upload) const;
   void open_uploads(TimePoint now);
   // Closes the handle of a less urgent upload if the credit is used up.
@@ -72,6 +77,7 @@ class Sender final : private RangeWriter {
   std::vector<Handle> closed_handles_;  // Their Close messages await a connection.
   PoolId pool_id_ = 0;                  // To which the handles and the credit belong.
   std::size_t open_credit_ = kInitialOpenCredit;
+  std::uint32_t min_priority_ = 0;
   bool has_opened_upload_ = false;
   Handle last_handle_ = 0;
   // The openings are updated after a change, and otherwise once per tick.

@@ -20,8 +20,10 @@ namespace haul::upload {
 
 // A session uses the lower of its two sides' versions. Within a version, messages gain fields and
 // the variants gain alternatives, which an older peer skips.
-inline constexpr std::uint16_t kProtocolVersion = 2;
+inline constexpr std::uint16_t kProtocolVersion = 3;
 inline constexpr std::uint16_t kMinProtocolVersion = 2;
+// From this version on, a client obeys Admission.
+inline constexpr std::uint16_t kAdmissionProtocolVersion = 3;
 
 inline constexpr std::size_t kMaxMessageSize = 8 * kKibibyte;
 inline constexpr std::size_t kMaxNameSize = 4096;
@@ -214,6 +216,15 @@ struct OpenCredit {
   HAUL_FIELDS(handle_count)
 };
 
+// Until the next one, uploads below `min_priority` must wait: they send no further range, and the
+// server defers its answer to their Open. It closes the open ones with Failed once they are quiet.
+struct Admission {
+  static constexpr std::uint32_t kAboveAllPriorities = 256;
+
+  std::uint32_t min_priority = 0;
+  HAUL_FIELDS(min_priority)
+};
+
 // Closes the handle of a ReserveOrdinal. An epoch is the ordinal (epoch, 0, 0).
 struct Reserved {
   Handle handle = 0;
@@ -290,7 +301,7 @@ struct HighestStamp {
 using ServerMessage =
     std::variant<SessionClose, Welcome, PreferredServers, Progress, RecordFailure, Receipt,
                  Rejected, UploadReply, OpenCredit, Data, StreamReport, DocumentPart,
-                 DocumentReceived, Checked, HighestStamp, UnknownAlternative>;
+                 DocumentReceived, Checked, HighestStamp, Admission, UnknownAlternative>;
 
 Expected<> validate_upload_name(const std::string& name);
 Expected<> validate_truck_report(const TruckReport& report);

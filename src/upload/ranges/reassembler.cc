@@ -48,7 +48,8 @@ void Reassembler::skip_to(std::uint64_t offset, Sink sink) {
 }
 
 void Reassembler::raise_credit(std::uint64_t target_credit) {
-  const std::uint64_t share = (budget_.capacity - budget_.granted_bytes + window_.credit) / 2;
+  const std::uint64_t other_bytes = budget_.granted_bytes - window_.credit;
+  const std::uint64_t share = (budget_.capacity - std::min(budget_.capacity, other_bytes)) / 2;
   const std::uint64_t credit = std::min({target_credit, kMaxCredit, share});
   if (credit <= window_.credit) return;
   budget_.granted_bytes += credit - std::exchange(window_.credit, credit);

@@ -1,12 +1,28 @@
 #include "upload/server/handshake_slots.h"
 
+#include <bit>
+#include <iterator>
+
 namespace haul::upload {
+namespace {
+
+SessionId find_newest_of_lowest_rtt(const absl::btree_set<std::pair<Duration, SessionId>>& rtts) {
+  return std::prev(rtts.upper_bound({rtts.begin()->first, UINT64_MAX}))->second;
+}
+
+}  // namespace
 
 bool HandshakeSlots::acquire_slot(SessionId id, Duration rtt) {
-  if (holders_.size() < capacity_ && waiting_sessions_.empty()) holders_.try_emplace(id, kNever);
+  if (has_free_slot() && waiting_sessions_.empty()) add_holder(id);
   if (holders_.contains(id)) return true;
+  // Within a factor of two, the age of a session matters more.
+  rtt = Duration(std::bit_floor(static_cast<std::uint64_t>(rtt.count())));
   if (waiting_sessions_.try_emplace(id, rtt).second) waiting_rtts_.emplace(rtt, id);
   return false;
+}
+
+void HandshakeSlots::add_holder(SessionId id) {
+  if (holders_.try_emplace(id, kNever).second) --start_budget_;
 }
 
 void HandshakeSlots::start_timeout(TimePoint now, SessionId id) {
@@ -23,12 +39,12 @@ void HandshakeSlots::release_slot(SessionId id) {
 }
 
 std::optional<SessionId> HandshakeSlots::admit_waiting_session() {
-  if (waiting_sessions_.empty() || holders_.size() == capacity_) return std::nullopt;
+  if (waiting_sessions_.empty() || !has_free_slot()) return std::nullopt;
   const SessionId id =
-      admits_by_rtt_ ? waiting_rtts_.begin()->second : waiting_sessions_.rbegin()->first;
+      admits_by_rtt_ ? find_newest_of_lowest_rtt(waiting_rtts_) : waiting_sessions_.rbegin()->first;
   admits_by_rtt_ = !admits_by_rtt_;
   release_slot(id);
-  holders_.emplace(id, kNever);
+  add_holder(id);
   return id;
 }
 
@@ -37,9 +53,14 @@ std::optional<SessionId> HandshakeSlots::find_expired_holder(TimePoint now) cons
   return deadlines_.begin()->second;
 }
 
+std::optional<SessionId> HandshakeSlots::find_oldest_waiting_session() const {
+  if (waiting_sessions_.empty()) return std::nullopt;
+  return waiting_sessions_.begin()->first;
+}
+
 TimePoint HandshakeSlots::get_next_deadline() const {
   if (waiting_sessions_.empty()) return kNever;
-  if (holders_.size() < capacity_) return TimePoint{};
+  if (holders_.size() < capacity_) return has_free_slot() ? TimePoint{} : kNever;
   return deadlines_.empty() ? kNever : deadlines_.begin()->first;
 }
 

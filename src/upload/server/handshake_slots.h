@@ -19,6 +19,8 @@ class HandshakeSlots {
 
   explicit HandshakeSlots(std::size_t capacity) : capacity_(capacity) {}
 
+  // At most this many further sessions get a slot, until the next call.
+  void set_start_budget(std::size_t count) { start_budget_ = count; }
   // Returns true if the session has a slot; otherwise it waits.
   bool acquire_slot(SessionId id, Duration rtt);
   // Starts the timeout of a slot's holder, unless it has started: further bytes do not extend it.
@@ -30,10 +32,17 @@ class HandshakeSlots {
   std::optional<SessionId> admit_waiting_session();
   // The holder that must give its slot to a waiting session.
   [[nodiscard]] std::optional<SessionId> find_expired_holder(TimePoint now) const;
+  [[nodiscard]] std::optional<SessionId> find_oldest_waiting_session() const;
   [[nodiscard]] TimePoint get_next_deadline() const;
 
  private:
+  [[nodiscard]] bool has_free_slot() const {
+    return holders_.size() < capacity_ && start_budget_ > 0;
+  }
+  void add_holder(SessionId id);
+
   std::size_t capacity_;
+  std::size_t start_budget_ = SIZE_MAX;
   absl::btree_map<SessionId, TimePoint> holders_;  // With their deadlines.
   absl::btree_set<std::pair<TimePoint, SessionId>> deadlines_;
   absl::btree_map<SessionId, Duration> waiting_sessions_;  // With their RTTs.

@@ -6,15 +6,37 @@
 #include "upload/server/server_pool.h"
 
 namespace haul::upload {
+namespace {
+
+constexpr Duration kDrainPollInterval = 100ms;
+
+}  // namespace
 
 class PoolTable::Implementation {
  public:
   Implementation(ServerConfig config, RandomSource& random, ingest::IngestRequestSink request_sink,
                  SessionOutputSink output_sink)
-      : context_{std::move(config), random, std::move(request_sink), std::move(output_sink)} {}
+      : context_{std::move(config), random, std::move(request_sink), std::move(output_sink)} {
+    context_.admission.set_max_pool_count(context_.config.max_admitted_pool_count);
+  }
 
   void queue_input(SessionInput input) { inputs_.push_back(std::move(input)); }
   void queue_reply(ingest::IngestReply reply) { replies_.push_back(std::move(reply)); }
+  PoolContext& get_context() { return context_; }
+
+  // The oldest session is the most likely to be dead.
+  void end_spare_sessions(TimePoint now, std::size_t count) {
+    std::vector<SessionId> ids;
+    for (auto truck = trucks_.begin(); truck != trucks_.end() && ids.size() < count; ++truck) {
+      for (const auto& [pool_id, pool] : truck->second.pools) {
+        if (pool->has_spare_session()) ids.push_back(pool->get_oldest_session());
+      }
+    }
+    for (const SessionId id : ids) {
+      context_.output_sink({.session_id = id, .error = Error{ErrorCause::kCancelled}});
+      dispatch_input(now, id, SessionEnd{});
+    }
+  }
 
   void process(TimePoint now) {
     for (const SessionInput& input : inputs_) {
@@ -30,18 +52,29 @@ class PoolTable::Implementation {
       dispatch_input(now, lingering_sessions_.front().session_id, SessionEnd{});
     }
     close_idle_uploads(now);
-    for (const auto& pool : context_.changed_pools) pool->flush_outputs(now);
+    context_.admission.process(now);
+    poll_draining_pools(now);
+    // A pool that applies its admission may change another.
+    for (std::size_t index = 0; index < context_.changed_pools.size(); ++index) {
+      ServerPool& pool = *context_.changed_pools[index];
+      pool.flush_outputs(now);
+    }
     context_.changed_pools.clear();
   }
 
   [[nodiscard]] TimePoint get_next_deadline() const {
-    return inputs_.empty() && replies_.empty() ? std::min(idle_check_time_, get_linger_deadline())
-                                               : TimePoint{};
+    if (!inputs_.empty() || !replies_.empty()) return TimePoint{};
+    return std::min({idle_check_time_, get_linger_deadline(),
+                     context_.admission.get_next_deadline(),
+                     context_.draining_pools.empty() ? kNever : drain_poll_time_});
   }
 
   [[nodiscard]] UploadCounters get_counters() const {
     UploadCounters counters = context_.counters;
     counters.reassembly_bytes = context_.budget.buffered_bytes;
+    counters.waiting_pool_count = context_.admission.get_waiting_count();
+    counters.admitted_pool_limit = context_.admission.get_pool_limit();
+    counters.preemption_count = context_.admission.get_preemption_count();
     return counters;
   }
 
@@ -68,7 +101,7 @@ class PoolTable::Implementation {
     Truck& truck = entry->second;
     std::shared_ptr<ServerPool>& pool = truck.pools[start.pool_id];
     if (!pool) pool = std::make_shared<ServerPool>(context_, truck.activity);
-    pool->add_session(id, start.connection_id);
+    pool->add_session(id, start);
     memberships_[id] = {entry, pool.get(), start.pool_id, ++last_sequence_};
     truck.sessions[last_sequence_] = id;
 
@@ -124,6 +157,14 @@ class PoolTable::Implementation {
     return lingering_sessions_.empty() ? kNever : lingering_sessions_.front().deadline;
   }
 
+  void poll_draining_pools(TimePoint now) {
+    if (now < drain_poll_time_) return;
+    drain_poll_time_ = now + kDrainPollInterval;
+    for (const auto& pool : std::exchange(context_.draining_pools, {})) {
+      pool->poll_draining_uploads(now);
+    }
+  }
+
   void close_idle_uploads(TimePoint now) {
     if (now >= idle_check_time_) {
       idle_check_time_ = kNever;
@@ -144,6 +185,7 @@ class PoolTable::Implementation {
   std::vector<ingest::IngestReply> replies_;
   std::queue<LingeringSession> lingering_sessions_;
   TimePoint idle_check_time_ = kNever;
+  TimePoint drain_poll_time_;
 };
 
 PoolTable::PoolTable(ServerConfig config, RandomSource& random,
@@ -159,9 +201,26 @@ void PoolTable::handle_reply(ingest::IngestReply reply) {
   implementation_->queue_reply(std::move(reply));
 }
 
+void PoolTable::record_input_delay(Duration delay) {
+  implementation_->get_context().admission.record_input_delay(delay);
+}
+
+void PoolTable::set_memory_limits(std::size_t max_pool_count, std::size_t max_reassembly_bytes) {
+  implementation_->get_context().admission.set_max_pool_count(max_pool_count);
+  implementation_->get_context().budget.capacity = max_reassembly_bytes;
+}
+
+void PoolTable::end_spare_sessions(TimePoint now, std::size_t count) {
+  implementation_->end_spare_sessions(now, count);
+}
+
 void PoolTable::process(TimePoint now) { implementation_->process(now); }
 
 TimePoint PoolTable::get_next_deadline() const { return implementation_->get_next_deadline(); }
+
+bool PoolTable::is_overloaded() const {
+  return implementation_->get_context().admission.is_overloaded();
+}
 
 UploadCounters PoolTable::get_counters() const { return implementation_->get_counters(); }
 

@@ -26,10 +26,18 @@ class PoolTable final : public Task {
   // Each only queues its argument; the next process() acts on it.
   void handle_input(SessionInput input);
   void handle_reply(ingest::IngestReply reply);
+  // The load of the thread; see mptcp::Endpoint::take_input_delay().
+  void record_input_delay(Duration delay);
+  // Replace ServerConfig::max_admitted_pool_count and max_reassembly_bytes.
+  void set_memory_limits(std::size_t max_pool_count, std::size_t max_reassembly_bytes);
+  // Ends up to `count` sessions of pools without an open upload, but the newest of each pool.
+  void end_spare_sessions(TimePoint now, std::size_t count);
 
   void process(TimePoint now) override;
   [[nodiscard]] TimePoint get_next_deadline() const override;
 
+  // The thread's CPU time limits the pools that may send.
+  [[nodiscard]] bool is_overloaded() const;
   [[nodiscard]] UploadCounters get_counters() const;
 
  private:

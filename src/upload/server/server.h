@@ -18,6 +18,7 @@ class Server final : public Task {
     sessions_.accept_stream(now, std::move(stream));
   }
   void handle_reply(ingest::IngestReply reply) { pools_.handle_reply(std::move(reply)); }
+  void record_input_delay(Duration delay) { pools_.record_input_delay(delay); }
 
   void process(TimePoint now) override;
   [[nodiscard]] TimePoint get_next_deadline() const override {
@@ -28,6 +29,7 @@ class Server final : public Task {
   void close_revoked_sessions() { sessions_.close_revoked_sessions(); }
   void close_all_sessions() { sessions_.close_all_sessions(); }
 
+  [[nodiscard]] bool is_overloaded() const { return pools_.is_overloaded(); }
   [[nodiscard]] ServerCounters get_counters() const {
     return {sessions_.get_counters(), pools_.get_counters()};
   }

@@ -30,8 +30,8 @@ struct ServerConfig {
   std::size_t max_handshake_count = 16'384;
   // Handshakes that hold kHandshakeMemorySize. Further connections wait with their ClientHello.
   std::size_t max_active_handshake_count = 4096;
-  // Handshake computations that await the TLS executor; about 2 s of work for one core.
-  std::size_t max_queued_handshake_step_count = 4096;
+  // They also wait while this many computations await the TLS executor; 60 ms of one core.
+  std::size_t max_queued_handshake_step_count = 128;
   std::size_t max_open_upload_count = 262'144;
   Duration handshake_timeout = 30s;
   std::size_t busy_session_count = 64;  // See Shard::is_busy().
@@ -39,6 +39,9 @@ struct ServerConfig {
   std::size_t max_reassembly_bytes = 256 * kMebibyte;
   // The trucks that have open uploads get equal shares of this as their OpenCredit.
   std::size_t open_credit_budget = 4096;
+  // Pools wait for time slices beyond a limit that follows the thread's load, within these bounds.
+  std::size_t min_admitted_pool_count = 128;
+  std::size_t max_admitted_pool_count = SIZE_MAX;
   // A further connection ends the oldest of its pool. It ends the oldest of its truck only while
   // there are `crowded_session_count` in all, since a load generator may use a single identity.
   std::size_t max_truck_connection_count = 64;
@@ -98,12 +101,15 @@ struct UploadCounters {
   // Current values.
   std::uint64_t open_upload_count = 0;
   std::uint64_t reassembly_bytes = 0;
+  std::uint64_t waiting_pool_count = 0;
+  std::uint64_t admitted_pool_limit = 0;
   // Totals.
   std::uint64_t opened_upload_count = 0;
   std::uint64_t completed_upload_count = 0;
   std::uint64_t failed_upload_count = 0;
   std::uint64_t appended_bytes = 0;  // That extended a prefix.
   std::uint64_t rejected_bytes = 0;  // For lack of credit.
+  std::uint64_t preemption_count = 0;
 };
 
 }  // namespace haul::upload

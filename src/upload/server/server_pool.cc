@@ -17,8 +17,10 @@ Failed make_reopen_request(Handle handle, ErrorCause cause, std::string message)
 
 }  // namespace
 
-void ServerPool::add_session(SessionId id, std::uint64_t connection_id) {
-  sessions_.push_back({id, connection_id});
+void ServerPool::add_session(SessionId id, const SessionStart& start) {
+  sessions_.push_back({id, start.connection_id});
+  accepts_admission_ = start.accepts_admission;
+  mark_admission_changed();
   for (const auto& [handle, entry] : entries_) finish_step(*entry);
   get_output(id);
 }
@@ -35,6 +37,8 @@ void ServerPool::remove_session(SessionId id) {
   }
   sessions_.erase(&get_session(id));
   while (sessions_.empty() && !entries_.empty()) remove_entry(*entries_.begin()->second);
+  deferred_opens_.remove_session(id);
+  mark_admission_changed();
 }
 
 void ServerPool::handle_message(TimePoint now, SessionId id, const Payload& payload) {
@@ -45,6 +49,9 @@ void ServerPool::handle_message(TimePoint now, SessionId id, const Payload& payl
   charged_bytes_ += size;
 
   Entry* entry = find_entry(payload.handle);
+  if (entry == nullptr && deferred_opens_.has_handle(payload.handle)) {
+    append_frame(get_output(id).frames, Rejected{payload.handle, payload.offset, size});
+  }
   if (entry == nullptr || std::ranges::count(entry->session_ids, id) == 0) return;
   ServerUpload& upload = entry->upload;
   const std::uint64_t prefix_size = upload.get_window().prefix_size;
@@ -78,13 +85,16 @@ void ServerPool::handle_message(TimePoint now, SessionId id, const ReserveOrdina
 }
 
 void ServerPool::handle_message(TimePoint now, SessionId id, const Open& open) {
+  if (defer_open(now, id, open)) return;
   Entry* entry = find_or_add_entry(now, id, open.handle);
   if (entry == nullptr) return;
+  if (!entry->priority) entry->priority = open.priority;
   attach_session(*entry, id, true);
   finish_step(*entry, entry->upload.handle_open(truck_->name, open, context_.requests));
 }
 
-void ServerPool::handle_message(TimePoint, SessionId, const AssignOrdinal& assignment) {
+void ServerPool::handle_message(TimePoint, SessionId id, const AssignOrdinal& assignment) {
+  if (defer_message(id, assignment)) return;
   Entry* entry = find_entry(assignment.handle);
   if (entry == nullptr) return;
   entry->upload.assign_ordinal(assignment.ordinal, context_.requests);
@@ -100,7 +110,8 @@ void ServerPool::handle_message(TimePoint, SessionId id, const Attach& attach) {
   finish_step(*entry);
 }
 
-void ServerPool::handle_message(TimePoint, SessionId, const SealUpload& seal) {
+void ServerPool::handle_message(TimePoint, SessionId id, const SealUpload& seal) {
+  if (defer_message(id, seal)) return;
   Entry* entry = find_entry(seal.handle);
   if (entry == nullptr) return;
   finish_step(*entry,
@@ -108,7 +119,10 @@ void ServerPool::handle_message(TimePoint, SessionId, const SealUpload& seal) {
 }
 
 void ServerPool::handle_message(TimePoint, SessionId, const Close& close) {
-  if (Entry* entry = find_entry(close.handle)) remove_entry(*entry);
+  if (Entry* entry = find_entry(close.handle)) return remove_entry(*entry);
+  if (!deferred_opens_.has_handle(close.handle)) return;
+  deferred_opens_.remove_handle(close.handle);
+  record_closed_handle(close.handle);
 }
 
 void ServerPool::handle_reply(TimePoint now, const ingest::IngestReply& reply) {
@@ -268,6 +282,11 @@ void ServerPool::remove_entry(Entry& entry) {
   --context_.counters.open_upload_count;
   entries_.erase(handle);
   if (entries_.empty()) update_activity(false);
+  record_closed_handle(handle);
+}
+
+void ServerPool::record_closed_handle(Handle handle) {
+  mark_admission_changed();
   closed_handles_.add({handle, handle + 1});
   // Each gap is an open handle, or one whose Open was lost with its connection.
   const auto& ranges = closed_handles_.get_ranges();
@@ -294,6 +313,7 @@ void ServerPool::update_activity(bool is_active) {
 
 // With two significant bits, so that it changes rarely while trucks come and go.
 std::uint32_t ServerPool::compute_open_credit() const {
+  if (get_min_priority() > 0) return kMinOpenCredit;
   const std::size_t share = context_.config.open_credit_budget /
                             std::max<std::size_t>(context_.active_truck_count, 1) /
                             std::max<std::size_t>(truck_->active_pool_count, 1);
@@ -314,6 +334,7 @@ void ServerPool::release_charges() {
 }
 
 void ServerPool::flush_outputs(TimePoint now) {
+  if (is_admission_changed_) apply_admission(now);
   release_charges();
   const bool is_waiting = std::ranges::any_of(
       entries_, [](const auto& entry) { return entry.second->upload.is_waiting_for_storage(); });

@@ -10,6 +10,8 @@
 #include "base/random.h"
 #include "base/range_set.h"
 #include "base/ring_queue.h"
+#include "upload/server/admission_queue.h"
+#include "upload/server/deferred_opens.h"
 #include "upload/server/server_config.h"
 #include "upload/server/server_upload.h"
 #include "upload/server/session_messages.h"
@@ -33,13 +35,15 @@ struct PoolContext {
   ingest::IngestRequestSink request_sink;
   SessionOutputSink output_sink;
   CreditBudget budget{config.max_reassembly_bytes};
+  AdmissionQueue admission{config.min_admitted_pool_count};
   UploadCounters counters;
   std::size_t active_truck_count = 0;  // Those with an open handle.
   ingest::WriterId last_writer_id = ingest::WriterId{config.shard_index}
                                     << ingest::kWriterShardShift;
   ServerUpload::Requests requests;  // Empty between calls; kept for its capacity.
   absl::flat_hash_map<ingest::WriterId, Writer> writers;
-  std::vector<std::shared_ptr<ServerPool>> changed_pools;  // Each needs flush_outputs().
+  std::vector<std::shared_ptr<ServerPool>> changed_pools;   // Each needs flush_outputs().
+  std::vector<std::shared_ptr<ServerPool>> draining_pools;  // Each needs poll_draining_uploads().
 };
 
 // What the pools of one truck share.
@@ -48,16 +52,18 @@ struct TruckActivity {
   std::size_t active_pool_count = 0;  // Those with an open handle.
 };
 
-class ServerPool : public std::enable_shared_from_this<ServerPool> {
+class ServerPool final : public std::enable_shared_from_this<ServerPool>,
+                         private AdmissionQueue::Member {
  public:
   // `context` must outlive the pool, and `truck` its sessions.
   ServerPool(PoolContext& context, TruckActivity& truck) : context_(context), truck_(&truck) {}
 
-  void add_session(SessionId id, std::uint64_t connection_id);
+  void add_session(SessionId id, const SessionStart& start);
   [[nodiscard]] std::optional<SessionId> find_session(std::uint64_t connection_id) const;
   // The last session takes every handle with it.
   void remove_session(SessionId id);
   [[nodiscard]] std::size_t get_session_count() const { return sessions_.size(); }
+  [[nodiscard]] bool has_spare_session() const { return sessions_.size() > 1 && entries_.empty(); }
   [[nodiscard]] SessionId get_oldest_session() const { return sessions_.front().id; }
 
   // Precondition: the session was added.
@@ -72,6 +78,8 @@ class ServerPool : public std::enable_shared_from_this<ServerPool> {
   void handle_reply(TimePoint now, const ingest::IngestReply& reply);
 
   void close_idle_uploads(TimePoint now);
+  // Closes the uploads that have been told to wait, once their last bytes are committed.
+  void poll_draining_uploads(TimePoint now);
   void flush_outputs(TimePoint now);
 
  private:
@@ -81,6 +89,7 @@ class ServerPool : public std::enable_shared_from_this<ServerPool> {
     std::uint32_t handle_count = 0;
     // As last announced.
     std::uint32_t open_credit = kInitialOpenCredit;
+    std::uint32_t min_priority = 0;
     TimePoint storage_wait_time = kNever;
   };
   struct Entry {
@@ -88,6 +97,9 @@ class ServerPool : public std::enable_shared_from_this<ServerPool> {
     TimePoint activity_time;
     ingest::WriterId writer_id = 0;  // 0 while there is none.
     absl::InlinedVector<SessionId, 2> session_ids;
+    std::optional<Priority> priority;  // Unset for a reservation, which never waits.
+    TimePoint drain_start_time = kNever;
+    bool is_reported_closed = false;  // It still stores the bytes that were in flight.
   };
   struct Charge {
     SessionId session_id = 0;
@@ -103,10 +115,23 @@ class ServerPool : public std::enable_shared_from_this<ServerPool> {
   void finish_step(Entry& entry, const Expected<>& result = {});
   void end_entry(Entry& entry, const UploadReply& reply);
   void remove_entry(Entry& entry);
+  void record_closed_handle(Handle handle);
   void end_writer(Entry& entry, bool should_close);
   void update_activity(bool is_active);
   [[nodiscard]] std::uint32_t compute_open_credit() const;
   void release_charges();
+
+  // In server_pool_admission.cc.
+  void handle_admission_change() override { mark_admission_changed(); }
+  void mark_admission_changed();
+  // Returns false if the Open must be handled now.
+  bool defer_open(TimePoint now, SessionId id, const Open& open);
+  // Returns false unless the message's handle is deferred.
+  template <typename Message>
+  bool defer_message(SessionId id, const Message& message);
+  [[nodiscard]] std::optional<Priority> find_highest_priority() const;
+  [[nodiscard]] bool must_wait(const Entry& entry) const;
+  void apply_admission(TimePoint now);
 
   void mark_changed();
   Session& get_session(SessionId id);
@@ -128,7 +153,11 @@ class ServerPool : public std::enable_shared_from_this<ServerPool> {
   std::uint64_t unreleased_bytes_ = 0;
   std::vector<SessionOutput> outputs_;
   TimePoint storage_wait_time_ = kNever;
+  DeferredOpens deferred_opens_;
   bool is_changed_ = false;
+  bool is_admission_changed_ = false;
+  bool is_draining_ = false;  // It is in PoolContext::draining_pools.
+  bool accepts_admission_ = false;
 };
 
 }  // namespace haul::upload

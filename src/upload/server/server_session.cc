@@ -275,7 +275,8 @@ Expected<> ServerSession::handle_message(TimePoint now, ClientMessage message, I
       return handle_hello(now, body);
     } else if constexpr (std::same_as<Body, JoinPool>) {
       has_pool_ = true;
-      inputs.push_back({id_, SessionStart{tls_.get_peer().name, body.pool_id, body.connection_id}});
+      inputs.push_back({id_, SessionStart{tls_.get_peer().name, body.pool_id, body.connection_id, 0,
+                                          accepts_admission_}});
     } else if constexpr (std::same_as<Body, TruckReport>) {
       if (body.stamp) body.stamp->clamp_time();
       if (documents_) documents_->compare_stamp(body.stamp, output_);
@@ -311,6 +312,7 @@ Expected<> ServerSession::handle_hello(TimePoint now, const Hello& hello) {
         hello.version, kMinProtocolVersion);
   }
   has_hello_ = true;
+  accepts_admission_ = hello.version >= kAdmissionProtocolVersion;
   const tls::WallTime wall_time = tls_context_->get_options().wall_clock();
   queue_message(Welcome{.version = std::min(hello.version, kProtocolVersion),
                         .unix_seconds = wall_time.is_lower_bound ? 0 : wall_time.seconds});

@@ -146,6 +146,7 @@ class ServerSession final : private mptcp::StreamObserver {
   bool is_authenticated_ = false;
   bool has_hello_ = false;
   bool has_pool_ = false;
+  bool accepts_admission_ = false;
   bool had_handles_ = false;  // Since the last route.
   bool has_handles_ = false;
   bool is_striped_ = false;

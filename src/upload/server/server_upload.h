@@ -40,6 +40,8 @@ class ServerUpload {
   [[nodiscard]] const Window& get_window() const { return reassembler_.get_window(); }
   [[nodiscard]] bool is_final(const UploadReply& reply) const;
   [[nodiscard]] bool is_waiting_for_storage() const;
+  // It is open, and its Seal has not taken effect.
+  [[nodiscard]] bool is_receiving() const { return state_ == State::kOpen && !is_seal_forwarded_; }
   [[nodiscard]] bool has_expected_size() const {
     return get_window().prefix_size == expected_size_;
   }

@@ -22,6 +22,7 @@ struct SessionStart {
   PoolId pool_id = 0;
   std::uint64_t connection_id = 0;
   std::size_t other_session_count = 0;  // In the server's other PoolTables.
+  bool accepts_admission = false;
 };
 
 // Some original bytes of a Data message.

@@ -35,9 +35,7 @@ class SessionTable::Implementation {
         next_session_id_((SessionId{shard_.config.shard_index} << kSessionShardShift) + 1) {}
 
   void accept_stream(TimePoint now, mptcp::StreamPtr stream) {
-    if (shard_.counters.handshake_count >= shard_.config.max_handshake_count ||
-        shard_.config.tls_context->get_queued_work_count() >=
-            shard_.config.max_queued_handshake_step_count) {
+    if (shard_.counters.handshake_count >= shard_.config.max_handshake_count) {
       ++shard_.counters.refused_session_count;
       return;
     }
@@ -95,6 +93,15 @@ class SessionTable::Implementation {
     }
   }
 
+  void end_waiting_handshakes(std::size_t count) {
+    for (; count > 0; --count) {
+      const std::optional<SessionId> id = shard_.handshake_slots.find_oldest_waiting_session();
+      if (!id) return;
+      find_session(*id)->end_with_error(
+          {ErrorCause::kOverloaded, "the server is near its limit of connections"});
+    }
+  }
+
   Shard& get_shard() { return shard_; }
 
  private:
@@ -137,7 +144,12 @@ class SessionTable::Implementation {
     }
   }
 
+  // A connection waits before any work is spent on it, since its truck may succeed on another one.
+  // A reset would make the truck retry on every link. See journal/admission.md.
   void admit_handshakes(TimePoint now) {
+    const std::size_t limit = shard_.config.max_queued_handshake_step_count;
+    shard_.handshake_slots.set_start_budget(
+        limit - std::min(limit, shard_.config.tls_context->get_queued_work_count()));
     while (true) {
       if (const auto holder_id = shard_.handshake_slots.find_expired_holder(now)) {
         find_session(*holder_id)
@@ -235,6 +247,10 @@ void SessionTable::send_documents(const std::string& truck) {
 
 void SessionTable::close_revoked_sessions() {
   implementation_->visit_sessions([](ServerSession& session) { session.check_revocation(); });
+}
+
+void SessionTable::end_waiting_handshakes(std::size_t count) {
+  implementation_->end_waiting_handshakes(count);
 }
 
 void SessionTable::close_all_sessions() {

@@ -29,6 +29,8 @@ class SessionTable final : public Task {
   void send_documents(const std::string& truck);
   // Ends each session whose truck or certificate is now revoked, with a permanent error.
   void close_revoked_sessions();
+  // Resets up to `count` of the connections that wait for a handshake slot, the oldest first.
+  void end_waiting_handshakes(std::size_t count);
   // For a graceful stop: ends every session, so that trucks reconnect at once.
   void close_all_sessions();
 

@@ -112,6 +112,7 @@ TimePoint AppendBatcher::compute_due_time(TimePoint start_time, bool is_slow) co
     delay = kMaxDelay;
     tick_count = kSlowTicksPerDelay;
   }
+  if (is_slow && is_overloaded_) delay = kOverloadDelay;
   const TimePoint time = start_time + delay;
   return time - time.time_since_epoch() % (delay / tick_count);
 }

@@ -20,6 +20,7 @@ class AppendBatcher final : public Task {
   static constexpr std::size_t kMinSharingWriterCount = 4;
   static constexpr Duration kMinDelay = 100ms;
   static constexpr Duration kMaxDelay = 500ms;
+  static constexpr Duration kOverloadDelay = 1s;
 
   // The buffers take at most `memory_limit`, or 4 KiB for each writer. The server has `shard_count`
   // batchers.
@@ -29,6 +30,8 @@ class AppendBatcher final : public Task {
   void handle_request(TimePoint now, ingest::IngestRequest request);
   // Call it with each reply, to end the writers that are not closed.
   void observe_reply(const ingest::IngestReply& reply);
+  // A slow writer's later batches then wait for kOverloadDelay, which halves its commits.
+  void set_overloaded(bool is_overloaded) { is_overloaded_ = is_overloaded; }
 
   // With kNever, it sends every batch.
   void process(TimePoint now) override;
@@ -71,6 +74,7 @@ class AppendBatcher final : public Task {
   absl::flat_hash_map<ingest::WriterId, Writer> writers_;
   // An entry counts only while it has the writer's due_time.
   absl::btree_map<TimePoint, std::vector<ingest::WriterId>> due_writers_;
+  bool is_overloaded_ = false;
 };
 
 }  // namespace haul::cluster

@@ -1,0 +1,102 @@
+// Decides which pools of one thread may send, and gives them time slices while not all can. See
+// docs/upload-protocol.md#overload and journal/admission.md.
+#pragma once
+
+#include <absl/container/btree_map.h>
+
+#include <cstdint>
+#include <optional>
+#include <utility>
+
+#include "upload/protocol/protocol.h"
+#include "upload/server/admission_limit.h"
+
+namespace haul::upload {
+
+// Performs no I/O and reads no clock.
+class AdmissionQueue {
+ public:
+  // Every waiting pool is admitted within about this time, unless slices would be too short.
+  static constexpr Duration kRoundDuration = 15s;
+  static constexpr Duration kMinSliceDuration = 3s;
+  // While others wait, a pool keeps its slice or its position for this long after its last upload,
+  // since the next one opens a round trip later.
+  static constexpr Duration kLingerDuration = 1500ms;
+
+  // Remove it before it is destroyed.
+  class Member {
+   public:
+    // See Admission::min_priority.
+    [[nodiscard]] std::uint32_t get_min_priority() const;
+    // As last passed to set_demand().
+    [[nodiscard]] std::optional<Priority> get_priority() const { return priority_; }
+
+   protected:
+    ~Member() = default;
+
+   private:
+    friend AdmissionQueue;
+    enum class State : std::uint8_t { kAbsent, kAdmitted, kWaiting };
+
+    // get_min_priority() may have changed. Must not call the queue.
+    virtual void handle_admission_change() = 0;
+
+    std::uint64_t sequence_ = 0;     // Unique, once it has had a demand.
+    TimePoint slice_start_time_;     // Orders admitted_.
+    TimePoint queue_time_ = kNever;  // Orders waiting_; kept until it has used a slice.
+    TimePoint slice_end_time_ = TimePoint::min();  // Of its last slice.
+    TimePoint linger_end_time_ = kNever;
+    TimePoint bypass_time_ = kNever;    // Since when its urgent uploads have bypassed the queue.
+    std::optional<Priority> priority_;  // The highest of its uploads, if it has any.
+    State state_ = State::kAbsent;
+  };
+
+  // The thread's CPU time never limits the admitted pools to fewer than `min_pool_count`.
+  explicit AdmissionQueue(std::size_t min_pool_count) : limit_(min_pool_count) {}
+
+  // `priority` is the highest of the member's uploads, or nullopt if it has none. A member that
+  // starts to wait with only a small file enters the queue further ahead.
+  void set_demand(TimePoint now, Member& member, std::optional<Priority> priority,
+                  bool is_file_small = false);
+  void remove_member(Member& member);
+  void record_input_delay(Duration delay) { limit_.record_input_delay(delay); }
+  // As many pools as the memory allows.
+  void set_max_pool_count(std::size_t count) { max_pool_count_ = count; }
+
+  void process(TimePoint now);
+  [[nodiscard]] TimePoint get_next_deadline() const;
+
+  [[nodiscard]] bool is_overloaded() const { return limit_.is_overloaded(interval_start_time_); }
+  [[nodiscard]] std::size_t get_waiting_count() const { return waiting_.size(); }
+  [[nodiscard]] std::uint64_t get_preemption_count() const { return preemption_count_; }
+  [[nodiscard]] std::size_t get_pool_limit() const;
+
+ private:
+  using Position = std::pair<TimePoint, std::uint64_t>;  // With Member::sequence_.
+  using BypassRank = std::pair<Priority, Position>;
+
+  [[nodiscard]] std::size_t get_sending_count() const {
+    return admitted_.size() + bypassing_.size();
+  }
+  void admit_member(TimePoint now, Member& member);
+  void enqueue_member(TimePoint now, Member& member, double head_start_share);
+  void preempt_member(TimePoint now, Member& member);
+  void request_bypass(TimePoint now, Member& member);
+  void end_bypass(Member& member);
+  void set_linger_end_time(Member& member, TimePoint time);
+  void end_time_slices(TimePoint now);
+  static BypassRank get_bypass_rank(const Member& member);
+
+  AdmissionLimit limit_;
+  std::size_t max_pool_count_ = SIZE_MAX;
+  absl::btree_map<Position, Member*> admitted_;     // By the start of their slices.
+  absl::btree_map<Position, Member*> waiting_;      // In the order of admission.
+  absl::btree_map<BypassRank, Member*> bypassing_;  // A subset of waiting_.
+  absl::btree_map<Position, Member*> lingering_;    // By the end of their lingering.
+  std::uint64_t last_sequence_ = 0;
+  std::uint64_t preemption_count_ = 0;
+  double due_admission_count_ = 0;  // That the round needs, beyond those that have happened.
+  TimePoint interval_start_time_;
+};
+
+}  // namespace haul::upload
