@@ -24,6 +24,7 @@ sys.path.append(str(Path(__file__).resolve().parents[1] / "tests"))
 from harness import find_missing_namespace_support, write_random_file  # noqa: E402
 from harness.files import compute_sha256  # noqa: E402
 from harness.namespaces import SEARCH_PATH, run_checked  # noqa: E402
+from harness.processes import read_cpu_seconds  # noqa: E402
 from harness.testbed import Testbed, get_default_binary  # noqa: E402
 
 SERVER_HOST = "10.2.0.2"
@@ -43,10 +44,12 @@ class Case:
     min_file_size: int
     max_file_size: int
     rate_mbit: int | None = None  # With a queue of 20 ms.
+    has_device_offload: bool = True  # Otherwise the server receives single segments.
 
 
 CASES = {
     "unlimited": Case(20, 30_000_000, 80_000_000),
+    "no-device-offload": Case(20, 30_000_000, 80_000_000, has_device_offload=False),
     "1000mbit": Case(10, 30_000_000, 80_000_000, 1000),
     "100mbit": Case(2, 30_000_000, 80_000_000, 100),
     "small-files": Case(10_000, 10_000, 10_000),
@@ -59,6 +62,8 @@ class Dock:
         self.truck = testbed.create_namespace("truck")
         self.server = testbed.create_namespace("server")
         self.truck.connect_veth("eth0", "10.2.0.1/24", self.server, "eth0", f"{SERVER_HOST}/24")
+        if not case.has_device_offload:
+            self.truck.run_command("ethtool", "--offload", "eth0", "tso", "off")
         if case.rate_mbit:
             self.truck.run_command(
                 "tc", "qdisc", "add", "dev", "eth0", "root", "tbf", "rate", f"{case.rate_mbit}mbit",
@@ -153,6 +158,7 @@ def measure_upload(system: str, case: Case, source_directory: Path, hashes: Hash
         os.sched_setaffinity(0, processors)
         _, status, usage = os.wait4(client.pid, 0)
         elapsed_s = time.monotonic() - start_time
+        server_cpu_s = read_cpu_seconds(testbed.processes[0].pid)
         if status != 0 or read_hashes() != hashes:
             sys.exit(f"the stored hashes differ: {client.describe()}")
         [link] = json.loads(dock.truck.run_ip("-json -stats link show eth0"))
@@ -161,6 +167,7 @@ def measure_upload(system: str, case: Case, source_directory: Path, hashes: Hash
     cpu_s = usage.ru_utime + usage.ru_stime
     return {"elapsed_s": elapsed_s, "gbit_per_s": byte_count * 8e-9 / elapsed_s, "cpu_s": cpu_s,
             "cpu_s_per_gb": cpu_s * 1e9 / byte_count,
+            "server_cpu_s_per_gb": server_cpu_s * 1e9 / byte_count,
             "context_switch_count": usage.ru_nvcsw + usage.ru_nivcsw,
             "peak_memory_mib": usage.ru_maxrss / 1024, "queue_drop_count": queue["drops"],
             "sent_packet_count": link["stats64"]["tx"]["packets"],

@@ -14,11 +14,37 @@ namespace {
 // The measurements of a link without subflows are discarded after this time.
 constexpr Duration kLinkLifetime = 90s;
 
+// The sender asks for these several times per segment.
+struct LinkLimits {
+  double window = 0;
+  double pacing_rate = 0;
+  double bandwidth_estimate = 0;
+  double max_ack_size = 0;
+  double max_burst_size = 0;
+};
+
 struct Link {
-  Link(TimePoint now, const PathInfo& path, std::vector<LinkController*>& links)
-      : controller(now, path, links) {}
+  Link(TimePoint now, const PathInfo& path, std::vector<LinkController*>& links,
+       std::uint64_t& group_change_count)
+      : controller(now, path, links), change_count(group_change_count) {}
+
+  LinkController& modify_controller() {
+    ++change_count;
+    return controller;
+  }
+  const LinkLimits& get_limits() {
+    if (std::exchange(limits_change_count, change_count) != change_count) {
+      limits = {controller.get_window(), controller.get_pacing_rate(),
+                controller.get_bandwidth_estimate(), controller.get_max_ack_size(),
+                controller.get_max_burst_size()};
+    }
+    return limits;
+  }
 
   LinkController controller;
+  std::uint64_t& change_count;  // Of all controllers of the group, which modify each other.
+  std::uint64_t limits_change_count = 0;
+  LinkLimits limits;
   double bytes_in_flight = 0;
   int subflow_count = 0;
   int active_subflow_count = 0;  // Those with bytes in flight.
@@ -39,25 +65,27 @@ class SubflowController final : public Controller {
   }
   void handle_ack(const AckSample& sample) override {
     set_bytes_in_flight(sample.bytes_in_flight);
-    link_.controller.handle_ack(sample);
+    link_.modify_controller().handle_ack(sample);
   }
   void handle_timeout(TimePoint now) override {
     set_bytes_in_flight(0);
-    link_.controller.handle_timeout(now);
+    link_.modify_controller().handle_timeout(now);
   }
-  void handle_spurious_loss(TimePoint /*now*/) override { link_.controller.handle_spurious_loss(); }
+  void handle_spurious_loss(TimePoint /*now*/) override {
+    link_.modify_controller().handle_spurious_loss();
+  }
 
   [[nodiscard]] std::uint64_t get_window() const override {
     // A window of 1 lets an idle subflow send the segment whose ACK ends the pause.
     if (link_.controller.is_paused()) return 1;
-    return static_cast<std::uint64_t>(std::ceil(link_.controller.get_window() * compute_share()));
+    return static_cast<std::uint64_t>(std::ceil(link_.get_limits().window * compute_share()));
   }
   [[nodiscard]] std::uint64_t get_max_ack_size() const override {
     return static_cast<std::uint64_t>(
-        std::min(link_.controller.get_max_ack_size(), static_cast<double>(get_window()) / 2));
+        std::min(link_.get_limits().max_ack_size, static_cast<double>(get_window()) / 2));
   }
   [[nodiscard]] double get_max_burst_size() const override {
-    return link_.controller.get_max_burst_size();
+    return link_.get_limits().max_burst_size;
   }
   [[nodiscard]] std::uint64_t get_outage_allowance() const override {
     return static_cast<std::uint64_t>(link_.controller.get_outage_allowance() * compute_share());
@@ -67,10 +95,10 @@ class SubflowController final : public Controller {
   }
   [[nodiscard]] bool has_competitors() const override { return link_.controller.has_competitors(); }
   [[nodiscard]] double get_pacing_rate() const override {
-    return link_.controller.get_pacing_rate() * compute_share();
+    return link_.get_limits().pacing_rate * compute_share();
   }
   [[nodiscard]] double get_bandwidth_estimate() const override {
-    return link_.controller.get_bandwidth_estimate() * compute_share();
+    return link_.get_limits().bandwidth_estimate * compute_share();
   }
 
  private:
@@ -85,7 +113,7 @@ class SubflowController final : public Controller {
   [[nodiscard]] double compute_share() const {
     const int other_count = link_.active_subflow_count - (bytes_in_flight_ > 0 ? 1 : 0);
     if (other_count == 0) return 1;
-    return std::max(1 - (link_.bytes_in_flight - bytes_in_flight_) / link_.controller.get_window(),
+    return std::max(1 - (link_.bytes_in_flight - bytes_in_flight_) / link_.get_limits().window,
                     1.0 / (other_count + 1));
   }
 
@@ -102,12 +130,15 @@ class AdaptiveGroup final : public Group {
     auto link = std::ranges::find(links_, path.interface_id, [](const Link& candidate) {
       return candidate.controller.get_interface_id();
     });
-    if (link == links_.end()) link = links_.emplace(links_.end(), now, path, controllers_);
+    if (link == links_.end())
+      link = links_.emplace(links_.end(), now, path, controllers_, change_count_);
+    ++change_count_;
     return std::make_unique<SubflowController>(*link);
   }
 
  private:
   std::vector<LinkController*> controllers_;
+  std::uint64_t change_count_ = 0;
   std::list<Link> links_;
 };
 

@@ -15,7 +15,7 @@ constexpr std::size_t kWritableThreshold = 32 * kKibibyte;
 // Segmentation offload repeats the TCP options, so the segments of a burst share a mapping. The
 // receiver cannot use an incomplete one, which is therefore short compared to the subflow's rate.
 constexpr double kMinBurstRate = 8'000'000;  // Bytes per second.
-constexpr Duration kMaxBurstTime = 2ms;
+constexpr Duration kMaxBurstTime = 1ms;
 constexpr double kMaxBurstSize = 60 * kKibibyte;
 
 // Only segments that leave at once, so their timing is that of single mappings.

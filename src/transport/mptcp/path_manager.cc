@@ -159,6 +159,7 @@ PathState PathManager::get_path_state(const Path& path) const {
 
 std::vector<PathStatus> PathManager::get_path_statuses() const {
   std::vector<PathStatus> statuses;
+  statuses.reserve(paths_.get_paths().size());
   for (const Path& path : paths_.get_paths()) {
     PathStatus& status = statuses.emplace_back(path.history);
     status.state = get_path_state(path);

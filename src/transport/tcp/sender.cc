@@ -48,6 +48,7 @@ void Sender::enqueue_segment(SharedBytes payload, std::uint16_t payload_sum,
                       .label = label,
                       .payload_sum = payload_sum};
   enqueued_offset_ += segment.get_size();
+  if (label.is_copy) copy_end_offset_ = enqueued_offset_;
   scoreboard_.append(std::move(segment));
 }
 
@@ -110,6 +111,10 @@ std::optional<std::size_t> Sender::find_blocking_segment() const {
   for (std::size_t index = scoreboard_.has_lost() ? 0 : sent_count; index < scoreboard_.size();
        ++index) {
     const SentSegment& segment = scoreboard_[index];
+    if (segment.offset >= copy_end_offset_ &&
+        (index >= sent_count || segment.label.data_offset >= blocking_range_.end)) {
+      break;
+    }
     const bool is_lost = segment.state == SegmentState::kLost;
     if (is_lost) first_lost_index = std::min(first_lost_index, index);
     if ((is_lost || (index >= sent_count && segment.label.is_copy)) &&

@@ -188,6 +188,7 @@ class Sender {
   TimePoint next_send_time_;
   TimePoint last_send_time_;
   DataRange blocking_range_;
+  std::uint64_t copy_end_offset_ = 0;  // Of the last copy. Later segments ascend in data offset.
 
   std::unique_ptr<AckPredictor> predictor_;  // Null until allow_deferred_acks(true).
   std::uint64_t assumed_offset_ = 0;         // The segments below it are assumed to be delivered.
