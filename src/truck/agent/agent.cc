@@ -16,6 +16,10 @@ namespace haul::agent {
 namespace {
 
 constexpr Duration kReportInterval = 1s;
+// The reports of a backlog's start and end would cost a small file a fifth of its size. They wait
+// while it is this small and this new.
+constexpr std::uint64_t kMaxBriefBacklogBytes = 64 * kKibibyte;
+constexpr Duration kMaxBriefBacklogTime = kDefaultSettleTime + 3s;
 // Between writes for the link counts and the run time.
 constexpr Duration kMinSaveInterval = 100ms;
 constexpr Duration kMaxSaveInterval = 30s;
@@ -27,7 +31,7 @@ class SpoolAgent final : public Agent {
       : environment_(std::move(environment)),
         store_(std::move(store)),
         instances_(*store_),
-        jobs_(environment_.spool_executor),
+        jobs_(environment_.spool_executor, /*defers_jobs=*/true),
         volumes_(*store_, instances_),
         remover_(jobs_, instances_, volumes_),
         requests_(store_->get_state().requests),
@@ -62,6 +66,7 @@ class SpoolAgent final : public Agent {
       update_report(now);
     }
     store_->process(now);
+    jobs_.start_waiting_jobs();
   }
 
   [[nodiscard]] TimePoint get_next_deadline() const override {
@@ -299,11 +304,16 @@ class SpoolAgent final : public Agent {
         truck.dropped_file_count > 0 && truck.last_drop_unix_seconds == 0) {
       store_->edit_truck_state().last_drop_unix_seconds = unix_seconds;
     }
-    upload::TruckReport report = build_report(status, context_, *pipeline_, sent_bytes_);
-    report.fallbacks = upload::report_fallbacks(environment_.driver.get_endpoint(), {});
-    report.stamp = control_.get_base_stamp();
-    policy_clients.set_truck_report(report);
-    control_.send_updates(report, unix_seconds);
+    if (status.backlog_file_count == 0 && pipeline_->has_scanned_spool()) drained_time_ = now;
+    if (status.backlog_file_count == 0 || status.backlog_bytes > kMaxBriefBacklogBytes ||
+        drained_time_ <= now - kMaxBriefBacklogTime) {
+      report_ = build_report(status, context_, *pipeline_, sent_bytes_);
+      report_.fallbacks = upload::report_fallbacks(environment_.driver.get_endpoint(), {});
+      if (status.backlog_file_count > 0) drained_time_ = TimePoint::min();
+    }
+    report_.stamp = control_.get_base_stamp();
+    policy_clients.set_truck_report(report_);
+    control_.send_updates(report_, unix_seconds);
     update_policies();
     save_state_if_due();
   }
@@ -394,6 +404,8 @@ class SpoolAgent final : public Agent {
   LinkStatistics link_statistics_;
   TimePoint run_time_origin_;
   TimePoint next_report_time_;
+  upload::TruckReport report_;
+  TimePoint drained_time_ = TimePoint::min();  // Of `report_`, if it shows an empty spool.
   TimePoint last_save_time_;
   std::map<std::string, std::uint64_t> sent_bytes_;  // By link, in this run.
   std::list<StateStore::SyncRequest> save_requests_;

@@ -6,7 +6,9 @@ namespace haul::agent {
 namespace {
 
 constexpr std::size_t kMaxRunningJobCount = 4;
-constexpr std::size_t kMaxBatchSize = 16;
+// This many waiting jobs are those of small files, which cost less than waking a thread.
+constexpr std::size_t kMinBatchedJobCount = 16;
+constexpr std::size_t kMaxBatchSize = 32;
 
 }  // namespace
 
@@ -14,7 +16,8 @@ upload::BlockingExecutor JobQueue::make_executor(JobPurpose purpose, std::uint64
                                                  int priority) {
   return [this, &group = groups_[{purpose, device}], priority](Callback work, Callback completion) {
     group.waiting_jobs.emplace(priority, std::pair(std::move(work), std::move(completion)));
-    start_jobs(group);
+    if (!defers_jobs_ || group.running_count == 0) start_jobs(group);
+    may_start_jobs_ |= !group.waiting_jobs.empty() && group.running_count < kMaxRunningJobCount;
   };
 }
 
@@ -33,6 +36,11 @@ void JobQueue::process(TimePoint now) {
   for (const Callback& completion : std::exchange(completions_, {})) completion();
 }
 
+void JobQueue::start_waiting_jobs() {
+  if (!std::exchange(may_start_jobs_, false)) return;
+  for (auto& [key, group] : groups_) start_jobs(group);
+}
+
 void JobQueue::run_job(Callback work, Callback completion) {
   jobs_.submit_job(
       [work = std::move(work)] {
@@ -45,10 +53,12 @@ void JobQueue::run_job(Callback work, Callback completion) {
 }
 
 void JobQueue::start_jobs(Group& group) {
+  const std::size_t job_count = group.waiting_jobs.size();
+  const std::size_t batch_size =
+      job_count < kMinBatchedJobCount
+          ? 1
+          : std::min((job_count + kMaxRunningJobCount - 1) / kMaxRunningJobCount, kMaxBatchSize);
   while (group.running_count < kMaxRunningJobCount && !group.waiting_jobs.empty()) {
-    // Many waiting jobs are those of small files, which cost less than waking a thread.
-    const std::size_t batch_size = std::clamp<std::size_t>(
-        group.waiting_jobs.size() / (2 * kMaxRunningJobCount), 1, kMaxBatchSize);
     const auto [first, end] = group.waiting_jobs.equal_range(group.waiting_jobs.begin()->first);
     const auto batch = std::make_shared<std::vector<std::pair<Callback, Callback>>>();
     for (auto job = first; job != end && batch->size() < batch_size;) {
@@ -63,7 +73,8 @@ void JobQueue::start_jobs(Group& group) {
         [this, &group, batch] {
           for (const auto& [work, completion] : *batch) completion();
           --group.running_count;
-          start_jobs(group);
+          if (!defers_jobs_) return start_jobs(group);
+          may_start_jobs_ |= !group.waiting_jobs.empty();
         });
   }
 }

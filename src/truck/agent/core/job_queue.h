@@ -21,7 +21,10 @@ enum class JobPurpose : std::uint8_t { kRead, kRemove, kPrune, kCompare };
 class JobQueue final : public Task {
  public:
   // `executor` must outlive the queue, and the queue the executors that it makes.
-  explicit JobQueue(Executor& executor) : jobs_(std::bind_front(&Executor::submit, &executor)) {}
+  // With `defers_jobs`, only the first job of an idle group starts at once. The owner then calls
+  // start_waiting_jobs() at the end of each turn, so that the jobs of that turn form batches.
+  explicit JobQueue(Executor& executor, bool defers_jobs = false)
+      : defers_jobs_(defers_jobs), jobs_(std::bind_front(&Executor::submit, &executor)) {}
 
   // Jobs of a higher `priority` start first.
   upload::BlockingExecutor make_executor(JobPurpose purpose, std::uint64_t device, int priority);
@@ -30,8 +33,9 @@ class JobQueue final : public Task {
   [[nodiscard]] bool is_stalled(std::uint64_t device) const;
 
   void process(TimePoint now) override;
+  void start_waiting_jobs();
   [[nodiscard]] TimePoint get_next_deadline() const override {
-    return completions_.empty() ? kNever : TimePoint{};
+    return completions_.empty() && !may_start_jobs_ ? kNever : TimePoint{};
   }
 
  private:
@@ -48,6 +52,8 @@ class JobQueue final : public Task {
 
   std::map<std::pair<JobPurpose, std::uint64_t>, Group> groups_;
   std::vector<Callback> completions_;
+  bool defers_jobs_;
+  bool may_start_jobs_ = false;
   TimePoint now_;
   upload::JobScope jobs_;
 };

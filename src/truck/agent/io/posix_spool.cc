@@ -28,16 +28,20 @@ constexpr int kDirectoryFlags = O_RDONLY | O_DIRECTORY | O_CLOEXEC;
 // For a directory that is only the base of a lookup: the file system is not asked to open it.
 constexpr int kLookupFlags = O_PATH | O_DIRECTORY | O_CLOEXEC;
 
-FileDescriptor open_beneath(int directory, const char* path, int flags) {
-  open_how how{.flags = static_cast<std::uint64_t>(flags),
-               .resolve = RESOLVE_BENEATH | RESOLVE_NO_SYMLINKS};
-  FileDescriptor descriptor(
+FileDescriptor open_resolved(int directory, const char* path, int flags, std::uint64_t resolve) {
+  open_how how{.flags = static_cast<std::uint64_t>(flags), .resolve = resolve};
+  return FileDescriptor(
       static_cast<int>(::syscall(SYS_openat2, directory, path, &how, sizeof(how))));
+}
+
+FileDescriptor open_beneath(int directory, const char* path, int flags) {
+  FileDescriptor descriptor =
+      open_resolved(directory, path, flags, RESOLVE_BENEATH | RESOLVE_NO_SYMLINKS);
   if (!descriptor.is_valid() && errno == ELOOP) errno = ENOENT;
   return descriptor;
 }
 
-// An entry of an open directory.
+// An entry of an open directory, or AT_FDCWD and a path whose last part is that entry.
 struct Location {
   FileDescriptor directory;
   std::string base_name;
@@ -134,11 +138,8 @@ class PosixSpool final : public SpoolFileSystem {
   }
 
   Expected<std::shared_ptr<SpoolFile>> open_file(const std::string& path) override {
-    const Expected<Location> location = locate_path(path);
-    HAUL_TRY(location);
     // O_NONBLOCK keeps a FIFO from blocking the call; it has no effect on a regular file.
-    FileDescriptor descriptor = open_beneath(location->directory.get(), location->base_name.c_str(),
-                                             O_RDONLY | O_CLOEXEC | O_NOCTTY | O_NONBLOCK);
+    FileDescriptor descriptor = open_path(path, O_RDONLY | O_CLOEXEC | O_NOCTTY | O_NONBLOCK);
     if (!descriptor.is_valid()) return make_file_error("open", path);
     HAUL_TRY(read_regular_stat(descriptor, "", path));
     return make_posix_spool_file(std::move(descriptor), path, close_counter_,
@@ -223,20 +224,33 @@ class PosixSpool final : public SpoolFileSystem {
     return **stat;
   }
 
-  // The spool is opened by its path each time, since a file system may be mounted on it later.
+  // The spool is resolved by its path each time, since a file system may be mounted on it later.
+  // Only that path may contain symbolic links. Sets errno if it fails.
+  [[nodiscard]] FileDescriptor open_path(const std::string& path, int flags) const {
+    if (path.empty()) return FileDescriptor(::open(options_.directory.c_str(), flags));
+    if (path.find("..") == std::string::npos) {
+      FileDescriptor descriptor =
+          open_resolved(AT_FDCWD, get_full_path(path).c_str(), flags, RESOLVE_NO_SYMLINKS);
+      if (descriptor.is_valid() || (errno != ELOOP && errno != ENAMETOOLONG)) return descriptor;
+    }
+    const FileDescriptor root(::open(options_.directory.c_str(), kLookupFlags));
+    return root.is_valid() ? open_beneath(root.get(), path.c_str(), flags) : FileDescriptor();
+  }
+
+  [[nodiscard]] std::string get_full_path(const std::string& path) const {
+    return options_.directory.native() + '/' + path;
+  }
+
   [[nodiscard]] Expected<FileDescriptor> open_directory(const std::string& directory,
                                                         int flags = kDirectoryFlags) const {
-    FileDescriptor root(
-        ::open(options_.directory.c_str(), directory.empty() ? flags : kLookupFlags));
-    if (root.is_valid() && directory.empty()) return root;
-    if (root.is_valid()) {
-      FileDescriptor descriptor = open_beneath(root.get(), directory.c_str(), flags);
-      if (descriptor.is_valid()) return descriptor;
-    }
+    FileDescriptor descriptor = open_path(directory, flags);
+    if (descriptor.is_valid()) return descriptor;
     return make_file_error("read the directory", options_.directory / directory);
   }
 
   [[nodiscard]] Expected<Location> locate_path(const std::string& path) const {
+    if (path.find('/') == std::string::npos)
+      return Location{FileDescriptor(AT_FDCWD), get_full_path(path)};
     return open_directory(get_directory(path), kLookupFlags).map([&](FileDescriptor directory) {
       return Location{std::move(directory), get_base_name(path)};
     });

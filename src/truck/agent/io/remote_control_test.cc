@@ -19,6 +19,7 @@ class RemoteControlTest : public AgentFixture {
   explicit RemoteControlTest(Duration rtt = 50ms) : AgentFixture(rtt) {
     server_hooks_.handle_truck_report = [this](const auto&, const upload::TruckReport& report) {
       report_ = report;
+      max_reported_file_count_ = std::max(max_reported_file_count_, report.backlog_file_count);
     };
     server_hooks_.list_documents = [this](const auto&) { return documents_; };
     server_hooks_.accept_document = [](auto&&...) { return true; };
@@ -42,6 +43,7 @@ class RemoteControlTest : public AgentFixture {
   std::vector<upload::TruckDocumentPtr> documents_;
   std::uint64_t version_ = 0;
   upload::TruckReport report_;
+  std::uint64_t max_reported_file_count_ = 0;
 };
 
 class SlowRouteTest : public AgentFixture {
@@ -70,6 +72,23 @@ TEST_F(RemoteControlTest, FileOnRequestStaysUntilARequestMatchesIt) {
   EXPECT_THAT(report_.requests, ElementsAre(upload::RequestReport{1, 1, 5, 1, true}));
   EXPECT_THAT(list_complete_versions("front/a.mp4"), ElementsAre("front"));
   EXPECT_TRUE(spool_.has_file("rear/a.mp4"));
+}
+
+TEST_F(RemoteControlTest, SmallBacklogIsReportedOnlyIfItLasts) {
+  start_agent();
+  run_agent(10s);
+  // Some of them are in the spool when a report is built.
+  for (int index = 0; index < 10; ++index) {
+    const std::string path = fmt::format("{}.bin", index);
+    spool_.write_file(path, generate_content(10'000, index));
+    run_until_removed(path);
+    run_agent(2300ms);
+  }
+  EXPECT_EQ(max_reported_file_count_, 0U);
+
+  get_ingest().is_blocked = true;
+  spool_.write_file("delayed.bin", generate_content(10'000));
+  EXPECT_TRUE(run_agent(8s, [this] { return report_.backlog_file_count == 1; }));
 }
 
 TEST_F(RemoteControlTest, RequestOvertakesTheBacklogOnAMeteredLink) {

@@ -55,7 +55,10 @@ class Quarantine {
   }
 
   Expected<bool> remove_file(const Removal& removal) {
-    if (removal.file) HAUL_TRY(file_system_.prepare_discard(directory_));
+    if (removal.file && !is_discard_prepared_) {
+      HAUL_TRY(file_system_.prepare_discard(directory_));
+      is_discard_prepared_ = true;
+    }
     const auto file = removal.file ? removal.file : file_system_.open_file(removal.path);
     HAUL_TRY(file);
     if (detects_writers_) {
@@ -134,6 +137,7 @@ class Quarantine {
   std::string directory_;
   std::string subdirectory_;
   bool has_subdirectory_ = false;
+  bool is_discard_prepared_ = false;
   bool detects_writers_;
   RemovalReport& report_;
 };
