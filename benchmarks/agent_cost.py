@@ -28,6 +28,7 @@ MODEMS = [{"name": "modem_a", "rate_mbit": 30, "rtt_ms": 55},
 WIFI = {"name": "wifi", "rate_mbit": 60, "rtt_ms": 10}
 SECONDS_PER_DAY = 86_400
 HEARTBEAT_INTERVAL_S = 28
+IDLE_TIMEOUT_S = 30
 
 
 def verify_hashes(agent: Agent) -> None:
@@ -80,6 +81,21 @@ def measure_idle_traffic(testbed: Testbed, network: str) -> Figures:
     heartbeat_bytes = (sum(agent.get_link_bytes().values()) - start_bytes) / 3
     return {"start_bytes": start_bytes, "heartbeat_bytes": heartbeat_bytes,
             "bytes_per_day": start_bytes + heartbeat_bytes * SECONDS_PER_DAY / HEARTBEAT_INTERVAL_S}
+
+
+def measure_lone_file(testbed: Testbed, size: int) -> Figures:
+    """IP bytes on two metered links, from the file's arrival until its connection has closed."""
+    agent = Agent(open_route(testbed, "packet", {"paths": MODEMS}))
+    agent.start("--metered", "modem_a,modem_b")
+    byte_counts = []
+    # The first file leaves a TLS ticket.
+    for name, file_size in (("first.bin", 10_000), ("telemetry/second.bin", size)):
+        agent.add_file(name, file_size)
+        agent.wait_until_empty()
+        time.sleep(IDLE_TIMEOUT_S + 5)
+        byte_counts.append(sum(agent.get_link_bytes().values()))
+    verify_hashes(agent)
+    return {"wire_bytes": byte_counts[1] - byte_counts[0]}
 
 
 def measure_request(testbed: Testbed, loses_mapping: bool) -> Figures:
@@ -190,6 +206,8 @@ SCENARIOS: dict[str, Callable[[Testbed], Figures]] = {
     "idle": lambda testbed: measure_idle_traffic(testbed, "packet"),
     "idle-udp": lambda testbed: measure_idle_traffic(testbed, "udp"),
     "incident": measure_incident,
+    "lone-10kB": lambda testbed: measure_lone_file(testbed, 10_000),
+    "lone-1MB": lambda testbed: measure_lone_file(testbed, 1_000_000),
     "request": lambda testbed: measure_request(testbed, False),
     "request-after-nat": lambda testbed: measure_request(testbed, True),
     "wifi-return": measure_wifi_return,

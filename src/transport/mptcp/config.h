@@ -25,6 +25,7 @@ struct StreamConfig {
   Duration min_syn_interval{};  // For a stream that may save bytes at the cost of time.
   // The opener probes an idle subflow at least this often, to keep its NAT mapping.
   Duration keepalive_interval = 15s;
+  Duration min_idle_keepalive_interval{};  // After Stream::set_idle().
   bool listener_sends_keepalives = false;  // For openers that send none, such as Linux.
   // For an opener without TLS: its SYN carries wire::FallbackRules.
   bool announces_fallback_rules = false;

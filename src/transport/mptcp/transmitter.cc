@@ -209,6 +209,8 @@ TimePoint Transmitter::transmit_control(Subflow& subflow) {
   Liveness& liveness = subflow.liveness;
   const bool sends_keepalives = state_.is_opener || state_.config.listener_sends_keepalives;
   Duration keepalive_interval = sends_keepalives ? state_.config.keepalive_interval : 0s;
+  if (state_.is_idle)
+    keepalive_interval = std::max(keepalive_interval, state_.config.min_idle_keepalive_interval);
   if (is_window_blocked_) keepalive_interval = kMinKeepaliveInterval;
   const Duration first_keepalive_interval =
       state_.is_idle ? keepalive_interval : kMinKeepaliveInterval;

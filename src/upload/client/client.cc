@@ -16,13 +16,18 @@ constexpr Duration kMinOutageTime = 2s;
 constexpr Duration kProbeInterval = 1s;
 constexpr Duration kFinalProbeInterval = 200ms;
 constexpr Duration kFinalProbingTime = 5s;
+// A connection that closes within this idle time needs no keepalive for its NAT mappings.
+constexpr Duration kMaxUnprobedIdleTime = 30s;
 
 PoolConfig make_pool_config(const ClientConfig& config, RandomSource& random) {
+  mptcp::StreamConfig stream = config.stream;
+  if (config.idle_timeout && *config.idle_timeout <= kMaxUnprobedIdleTime)
+    stream.min_idle_keepalive_interval = *config.idle_timeout + kProbeInterval;
   return {config.tls_context,
           config.congestion_group
               ? config.congestion_group
               : congestion::create_group(congestion::kDefaultAlgorithm, random).value(),
-          config.interface_policy, config.stream};
+          config.interface_policy, stream};
 }
 
 }  // namespace

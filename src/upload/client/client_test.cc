@@ -385,6 +385,18 @@ TEST_F(ClientTest, ClosesAnIdleConnectionAndThenHasNoTimer) {
   EXPECT_EQ(driver_.get_next_deadline(), kNever);
 }
 
+TEST_F(ClientTest, SendsNothingOnAnIdleConnectionThatWillClose) {
+  start_two_paths();
+  enqueue_file("file", 1000);
+  run_until(2s);
+  const std::uint64_t packet_count = client_packet_count_;
+  run_until(29s);
+  EXPECT_EQ(client_packet_count_, packet_count);
+  enqueue_file("later", 1000);
+  expect_all_saved();
+  EXPECT_LT(get_time(), 29500ms);
+}
+
 TEST_F(ClientTest, APersistentIdleConnectionHasNoTimerAndReconnects) {
   client_config_.idle_timeout = std::nullopt;
   start_two_paths();
@@ -532,6 +544,7 @@ TEST_F(ClientTest, DoesNotReportByteCountersWithoutABacklog) {
 }
 
 TEST_F(ClientTest, SendsOnlyPeriodicKeepalivesWhileItsQueueIsEmpty) {
+  client_config_.idle_timeout = 1min;
   start_two_paths();
   enqueue_file("file", 10'000);
   expect_all_saved();

@@ -190,6 +190,8 @@ void Opening::update_sendable_size(const Upload& upload, std::uint64_t speculati
                                   may_speculate ? ranges_.get_prefix_size() + speculative_size : 0);
   if (must_wait) sendable_size_ = is_open() ? std::min(sendable_size_, upload.sent_offset) : 0;
   ranges_.set_size(sendable_size_);
+  ranges_.set_total_size(
+      std::max(upload.available_size, upload.source->get_description().expected_size));
 }
 
 }  // namespace haul::upload

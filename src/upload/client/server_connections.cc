@@ -60,6 +60,8 @@ ServerConnections::~ServerConnections() {
 }
 
 void ServerConnections::supervise_connections(TimePoint now, bool is_busy) {
+  // Saves the retransmissions of their SYN/ACKs.
+  if (!is_busy && is_working(now)) spare_expiry_time_ = std::min(spare_expiry_time_, now);
   update_links(now);
   for (std::size_t index = members_.size(); index-- > 0;) {
     update_member(now, members_[index]);

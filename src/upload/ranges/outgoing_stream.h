@@ -35,6 +35,9 @@ class OutgoingStream {
 
   // Bytes from `size` on are not assigned.
   void set_size(std::uint64_t size) { size_ = size; }
+  // Also counts the bytes that may not be assigned yet.
+  void set_total_size(std::uint64_t size) { total_size_ = size; }
+  [[nodiscard]] std::uint64_t get_total_size() const { return total_size_; }
   // Returns false, and changes nothing, if an earlier window named another reassembler.
   [[nodiscard]] bool set_window(const Window& window);
 
@@ -72,6 +75,7 @@ class OutgoingStream {
   tcp::RangeSet lost_ranges_;      // Unsent again.
   std::uint64_t next_offset_ = 0;  // No byte from here on has been sent.
   std::uint64_t size_ = 0;
+  std::uint64_t total_size_ = UINT64_MAX;
   std::uint64_t prefix_size_ = 0;
   std::uint64_t limit_ = kMaxSpeculativeSize;
   std::optional<ReassemblerId> reassembler_id_;

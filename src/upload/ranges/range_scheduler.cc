@@ -13,6 +13,11 @@ constexpr Duration kSingleRangeTime = 125ms;
 constexpr double kMinRangeSize = kKibibyte;
 // A striped bulk range may be as long as a single connection's, up to this size.
 constexpr double kMaxStripedBulkRangeSize = 4 * kKibibyte;
+// Each of a connection's first ranges costs a receipt and its ACK, which is a fifth of the smallest
+// range. A small stream on one multipath connection therefore has ranges that a working path just
+// delivers within 1 s.
+constexpr std::uint64_t kMaxSmallStreamSize = 16 * kKibibyte;
+constexpr double kMinSmallStreamRangeSize = 3.5 * kKibibyte;
 // The end of a stream is never bulk: this size, and this time at the rate of all connections.
 constexpr std::uint64_t kMinBulkRemainingSize = 64 * kKibibyte;
 constexpr Duration kMinBulkRemainingTime = 1s;
@@ -379,9 +384,13 @@ RangeScheduler::Assignment RangeScheduler::make_assignment(const Connection& con
                                                            bool is_bulk) const {
   const Duration range_time = connections_.size() > 1 ? kStripedRangeTime : kSingleRangeTime;
   const double rate = connection.rate.get_bytes_per_second();
-  const double min_size = is_bulk ? std::clamp(rate * to_seconds(kSingleRangeTime), kMinRangeSize,
-                                               kMaxStripedBulkRangeSize)
-                                  : kMinRangeSize;
+  double min_size = kMinRangeSize;
+  if (is_bulk) {
+    min_size = std::clamp(rate * to_seconds(kSingleRangeTime), min_size, kMaxStripedBulkRangeSize);
+  } else if (connections_.size() == 1 && !connection.state.may_have_proxy &&
+             stream.ranges.get_total_size() <= kMaxSmallStreamSize) {
+    min_size = kMinSmallStreamRangeSize;
+  }
   const double size =
       std::clamp(rate * to_seconds(range_time), min_size,
                  rate < kMinFullRecordRate ? kMaxSlowRangeSize : kMaxRecordRangeSize);
