@@ -137,6 +137,14 @@ const CommandRegistration kRegistration([](Command& root) {
     return stress_cluster(options->range, "haul stress cluster", simulation::run_random_cluster);
   });
 
+  Command chunks =
+      stress.add_subcommand("chunks", "The same, with commit_through_archive always on",
+                            "haul stress chunks --count 1000 --jobs 8");
+  add_seed_options(chunks, options->range);
+  chunks.set_action([options] {
+    return stress_cluster(options->range, "haul stress chunks", simulation::run_random_chunks);
+  });
+
   Command retention = stress.add_subcommand(
       "retention", "The same over years, with retention rules, holds, restores and wrong clocks",
       "haul stress retention --count 1000 --jobs 8");

@@ -89,10 +89,10 @@ class S3Target:
 
     def list_keys(self) -> list[str]:
         """Sorted, with one entry per write of an object, and without the manifests."""
-        pages = self.client.get_paginator("list_object_versions").paginate(Bucket=BUCKET)
-        keys = [version["Key"].removeprefix(PREFIX)
-                for page in pages for version in page.get("Versions", [])]
-        return sorted(key for key in keys if not key.startswith(INTERNAL_PREFIX))
+        return sorted(key for key in self._list_versions("") if not key.startswith(INTERNAL_PREFIX))
+
+    def list_chunk_keys(self) -> list[str]:
+        return self._list_versions(INTERNAL_PREFIX + "chunks/")
 
     def fetch_sha256(self, key: str) -> str:
         body = self.client.get_object(Bucket=BUCKET, Key=PREFIX + key)["Body"]
@@ -112,6 +112,12 @@ class S3Target:
         page = self.client.list_objects_v2(Bucket=BUCKET, Prefix=f"{PREFIX}{INTERNAL_PREFIX}index/")
         for manifest in page["Contents"]:
             self.client.delete_object(Bucket=BUCKET, Key=manifest["Key"])
+
+    def _list_versions(self, prefix: str) -> list[str]:
+        pages = self.client.get_paginator("list_object_versions").paginate(
+            Bucket=BUCKET, **({"Prefix": PREFIX + prefix} if prefix else {}))
+        return [version["Key"].removeprefix(PREFIX)
+                for page in pages for version in page.get("Versions", [])]
 
     def _is_ready(self) -> bool:
         try:

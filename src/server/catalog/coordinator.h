@@ -4,6 +4,7 @@
 #include <set>
 
 #include "server/catalog/archive_register.h"
+#include "server/catalog/chunk_archive.h"
 #include "server/catalog/lock_report.h"
 #include "server/catalog/manifest_cursor.h"
 #include "server/catalog/segment_query.h"
@@ -61,6 +62,8 @@ class Archive {
  public:
   virtual ~Archive() = default;
 
+  // Null without an export target.
+  [[nodiscard]] virtual ChunkArchive* get_chunk_archive() { return nullptr; }
   // True if eviction is configured.
   [[nodiscard]] virtual bool is_eviction_enabled() const = 0;
   // Succeeds only if `object` counts as a copy and is, now, what was verified. Fails with kDamaged,

@@ -1,4 +1,4 @@
-add_layer(PARTS map core quorum replica recovery policy
+add_layer(PARTS map core chunks quorum replica recovery policy
           DEPENDS haul_server_catalog haul_server_storage haul_upload_protocol
           TEST_DEPENDS haul_tools_simulated_disk haul_server_storage_testing)
 

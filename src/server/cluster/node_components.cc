@@ -26,6 +26,7 @@ Expected<> Node::Components::load_metadata() {
       recent_changes.add_change(record, merger.handle_record(record));
       writers.handle_record(record);
       repairs.handle_record(record);
+      staging_timeout.handle_record(record);
       audit.handle_record(record);
       takeover.handle_record(record);
       retention.handle_record(record);
@@ -340,6 +341,7 @@ void Node::Components::run_periodic_work() {
   takeover.start_due_removals();
   retention.start_due_work();
   copies.start_size_checks();
+  staging_timeout.start_due_checks();
   replica.report_repair_progress();
   health.check_health();
   manifest_cursors.adopt_announcements();

@@ -46,7 +46,10 @@ struct Node::Components {
   LocalCopies copies{context, catch_up_state};
   RepairQueue repairs{context, copies,
                       [this](const VersionKey& key) { return writers.is_being_written(key); }};
-  Audit audit{context, catch_up_state, copies, repairs};
+  StagingTimeout staging_timeout{context, copies, repairs, [this](const VersionKey& key) {
+                                   return writers.is_being_written(key);
+                                 }};
+  Audit audit{context, catch_up_state, copies, repairs, staging_timeout};
   ReplicaWriters writers{context, copies, repairs};
   ReplicaService replica{context, catch_up_state, copies, repairs};
   GrantService grants{context, copies};

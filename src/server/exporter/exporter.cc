@@ -9,6 +9,7 @@
 #include "server/exporter/work/backlog_scan.h"
 #include "server/exporter/work/catalog_reconciler.h"
 #include "server/exporter/work/checkpoint_pass.h"
+#include "server/exporter/work/chunk_store.h"
 #include "server/exporter/work/content_checker.h"
 #include "server/exporter/work/object_check.h"
 #include "server/exporter/work/object_locks.h"
@@ -35,7 +36,7 @@ class StoreExporter final : public Exporter {
     if (context_.target) {
       tasks_.insert(tasks_.end(), {&monitor_, &rebuild_, &verification_, &scrub_, &checkpoints_,
                                    &reconciler_, &export_scan_, &exports_, &context_.memory,
-                                   &context_.losses, &manifests_, &*context_.target});
+                                   &chunks_, &context_.losses, &manifests_, &*context_.target});
     }
     context_.store.add_observer([this](const storage::UploadRecord& record) {
       if (context_.target) reconciler_.handle_change(record);
@@ -63,10 +64,12 @@ class StoreExporter final : public Exporter {
   [[nodiscard]] ExportStatistics get_statistics() const override {
     ExportStatistics statistics = context_.statistics;
     statistics.is_rebuilding = context_.archive.is_rebuilding();
+    statistics.accepts_chunks = chunks_.get_support() == catalog::ChunkSupport::kReady;
     statistics.export_failure_count = exports_.get_failure_count();
     statistics.export_failure = exports_.get_failure();
-    for (const RetryTimer* timer : {&identity_timer_, &monitor_.get_timer(), &rebuild_.get_timer(),
-                                    &verification_.get_timer(), &checkpoints_.get_timer()}) {
+    for (const RetryTimer* timer :
+         {&identity_timer_, &monitor_.get_timer(), &rebuild_.get_timer(),
+          &verification_.get_timer(), &checkpoints_.get_timer(), &chunks_.get_scrub_timer()}) {
       statistics.export_failure_count += timer->total_failure_count;
       if (statistics.export_failure.empty()) statistics.export_failure = timer->failure;
     }
@@ -87,6 +90,10 @@ class StoreExporter final : public Exporter {
 
   [[nodiscard]] catalog::ArchiveReport make_archive_report() const override {
     return verification_.make_report();
+  }
+
+  [[nodiscard]] catalog::ChunkArchive* get_chunk_archive() override {
+    return context_.target ? &chunks_ : nullptr;
   }
 
   [[nodiscard]] bool is_eviction_enabled() const override {
@@ -221,6 +228,7 @@ class StoreExporter final : public Exporter {
   }
 
   void handle_change(const storage::UploadRecord& record) {
+    if (context_.target) chunks_.handle_change(record);
     if (context_.target) exports_.handle_change(record, context_.jobs.get_time());
     if (context_.event_sender != nullptr) events_.handle_change(record, context_.jobs.get_time());
   }
@@ -235,6 +243,7 @@ class StoreExporter final : public Exporter {
   ArchiveMonitor monitor_{context_};
   VerifiedReader reader_{context_};
   ContentChecker checker_{context_};
+  ChunkStore chunks_{context_};
   IndexRebuild rebuild_;
   ManifestWriter manifests_{context_};
   SegmentCache segments_{context_};

@@ -17,6 +17,12 @@ constexpr const char* kHistoryIdKey = "history_id";
 void describe_cluster(const cluster_runtime::ServiceStatus& cluster, admin::ServerStatus& status,
                       MetricSet& metrics) {
   for (const auto& [name, help, value] : cluster.list_metrics()) metrics.add(name, help, value);
+  for (std::size_t index = 0; index < cluster::kReplicationCauseNames.size(); ++index) {
+    metrics.add("cluster_replicated_bytes_total",
+                "Bytes that this entry point committed by replication, and not through chunks",
+                cluster.node.counters.replicated_byte_counts[index], "cause",
+                cluster::kReplicationCauseNames[index]);
+  }
   std::ranges::copy(cluster.warnings, std::back_inserter(status.warnings));
   if (!cluster.placement) return;
   for (const cluster::ServerEntry& server : cluster.placement->get_map().servers) {

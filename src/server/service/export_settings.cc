@@ -110,6 +110,7 @@ void read_export_config(config::Table table, exporter::ExportConfig& config) {
   table.read("directory", config.directory);
   table.read("evict", config.evict);
   table.read("trust_directory", config.trust_directory);
+  table.read("commit_through_archive", config.commit_through_archive);
   table.read("partial_idle_time", config.partial_idle_time, 1s);
   table.read("concurrency", config.concurrency, 1, 256);
   table.read_byte_count("part_size", config.part_bytes, exporter::kMinPartSize, 5 * kGibibyte);
@@ -130,6 +131,10 @@ void read_export_config(config::Table table, exporter::ExportConfig& config) {
   }
   if (config.directory && config.s3) {
     table.report_error("directory", "cannot be combined with [export.s3]");
+  }
+  if (config.commit_through_archive && (!config.evict || (!config.directory && !config.s3))) {
+    table.report_error("commit_through_archive",
+                       "needs evict = true, and a directory or [export.s3]");
   }
   if (config.rebuild_index && !config.directory && !config.s3) {
     table.report_error("rebuild_index", "needs a directory or [export.s3]");

@@ -274,6 +274,12 @@ void add_export_metrics(const exporter::ExportStatistics& statistics, MetricSet&
               statistics.exported_byte_count);
   metrics.add("evicted_uploads_total", "Local copies freed after their export.",
               statistics.evicted_upload_count);
+  metrics.add("chunks_ready", "1 while commit_through_archive is on and the archive allows it.",
+              statistics.accepts_chunks);
+  metrics.add("written_chunks_total", "Chunk objects written for commits through the archive.",
+              statistics.written_chunk_count);
+  metrics.add("deleted_chunks_total", "Chunk objects deleted after an export or a removal.",
+              statistics.deleted_chunk_count);
   metrics.add("export_failures_total", "Failed attempts to export.",
               statistics.export_failure_count);
   metrics.add("export_failing", "1 while a failed export waits for its retry.",

@@ -29,6 +29,7 @@ struct Writer {
   UploadState state;               // Until it is open.
   Attempt attempt = state.latest_attempt;
   WriterPurpose purpose = WriterPurpose::kUpload;
+  bool is_staging = false;
   Phase phase = Phase::kOpening;
   // The calls made in kOpening, which take effect when it ends.
   std::vector<Append> early_appends;
@@ -48,6 +49,7 @@ struct PendingChunk {
   bool is_range = false;                    // From CopyWriter::append_range().
   Provenance provenance = Provenance::kConfirmed;
   const Writer* source = writer.get();  // Only for comparison.
+  bool is_staged = writer && writer->is_staging;
 };
 
 struct ActiveUpload {

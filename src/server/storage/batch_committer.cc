@@ -58,6 +58,7 @@ BatchPiece BatchCommitter::take_piece(BatchMember& member) {
     }
     member.provenance = std::max(member.provenance, chunk->provenance);
     member.ends_with_range = chunk->is_range;
+    member.is_staged &= chunk->is_staged;
     piece.size += chunk->data.size();
     piece.chunks.push_back(std::move(chunk->data));
   }
@@ -133,12 +134,17 @@ void BatchCommitter::record_piece(const BatchMember& member, const BatchPiece& p
   if (const auto writer_state = std::exchange(upload.writer_state, {})) {
     record.state = merge_states(record.state, *writer_state);
   }
-  record.state.record_append(
-      offset + piece.size,
-      std::clamp(unix_seconds_, min_append_unix_seconds_, max_append_unix_seconds_));
-  record.state.add_synced_size(
-      offset + piece.size,
-      offset > 0 ? std::max(member.owner, record.state.find_owner(offset)) : member.owner);
+  const Attempt owner =
+      offset > 0 ? std::max({member.owner, record.state.find_owner(offset), record.staging_attempt})
+                 : member.owner;
+  if (member.is_staged) {
+    record.staging_attempt = owner;
+  } else {
+    record.state.record_append(
+        offset + piece.size,
+        std::clamp(unix_seconds_, min_append_unix_seconds_, max_append_unix_seconds_));
+    record.state.add_synced_size(offset + piece.size, owner);
+  }
   record.update_unix_seconds = unix_seconds_;
   stored.is_processed = false;
   uploads_.write_record(upload, std::move(stored));

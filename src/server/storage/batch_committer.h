@@ -28,6 +28,7 @@ class BatchCommitter {
     Attempt owner;  // Of the copy with these bytes, unless it already has a higher one.
     Provenance provenance = Provenance::kConfirmed;  // The highest of the chunks.
     bool ends_with_range = false;
+    bool is_staged = true;  // Every chunk is.
   };
 
   static BatchPiece take_piece(BatchMember& member);

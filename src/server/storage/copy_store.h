@@ -57,6 +57,8 @@ class CopyWriter {
   virtual void append_range(std::uint64_t offset, CopyRange range, const Attempt& owner) = 0;
   // Commits the bytes appended so far without waiting for a batch to fill.
   virtual void flush_data() = 0;
+  // Further appends are staged: they are synced, but raise no known size.
+  virtual void set_staging(bool is_staging) = 0;
 };
 
 // A repair copies bytes that another replica has admitted, so only the free space limits it.

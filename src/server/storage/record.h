@@ -14,11 +14,23 @@ struct UploadRecord {
   // The store's uptime at which the state's AgeMarker had age 0. Negative for an earlier time.
   std::int64_t age_anchor_ns = 0;
   Provenance provenance = Provenance::kConfirmed;  // Of `copy`.
+  Attempt staging_attempt;  // Owns `copy`, if that has had staged bytes. See CopyWriter.
 
   // The attempt that owns the stored bytes. Without any, it is the latest one.
   [[nodiscard]] Attempt find_copy_owner() const {
     const std::uint64_t size = copy.get_stored_size();
-    return size > 0 ? state.find_owner(size) : state.latest_attempt;
+    return size > 0 ? std::max(state.find_owner(size), staging_attempt) : state.latest_attempt;
+  }
+  // The copy ends with bytes that `state` does not show. They count toward no commit.
+  [[nodiscard]] bool has_staged_bytes() const {
+    return staging_attempt.is_set() && state.find_owner(copy.get_stored_size()) < staging_attempt;
+  }
+  // The state whose merge makes the staged bytes ordinary ones, which the replicas then copy.
+  [[nodiscard]] UploadState make_promotion() const {
+    UploadState promotion;
+    promotion.add_synced_size(copy.get_stored_size(), staging_attempt);
+    promotion.last_append = {staging_attempt, copy.get_stored_size(), update_unix_seconds};
+    return promotion;
   }
 
   bool operator==(const UploadRecord&) const = default;

@@ -274,7 +274,8 @@ void RecordEditor::adopt_copy(upload::VersionKey key, UploadState state, const A
                               Callback<UploadRecord> callback) {
   auto edit = [this, attempt, state = std::move(state)](ActiveUpload& upload) -> Expected<> {
     HAUL_TRY(try_merge(upload, state, /*is_missed=*/false));
-    UploadState adoption;
+    const UploadRecord& record = upload.stored.record;
+    UploadState adoption = record.has_staged_bytes() ? record.make_promotion() : UploadState();
     adoption.add_synced_size(upload.get_copy().get_stored_size(), attempt);
     return try_merge(upload, adoption, /*is_missed=*/false);
   };
@@ -323,6 +324,7 @@ void RecordEditor::free_copy(ActiveUpload& upload, StoredRecord stored, DropReas
   stored.copy_id = stored.padding_bytes = 0;
   stored.record.copy = {};
   stored.record.provenance = Provenance::kConfirmed;
+  stored.record.staging_attempt = {};
   uploads_.write_record(upload, std::move(stored));
   const bool is_removal = reason == DropReason::kRemoved;
   Error error{is_removal ? ErrorCause::kRemoved : ErrorCause::kCancelled};

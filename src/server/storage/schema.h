@@ -34,7 +34,7 @@ struct StoredRecord {
   [[nodiscard]] bool is_member(RecordSet set) const;
 
   HAUL_FIELDS(record.state, record.copy.state, record.update_unix_seconds, copy_id, is_processed,
-              padding_bytes, record.age_anchor_ns, record.provenance)
+              padding_bytes, record.age_anchor_ns, record.provenance, record.staging_attempt)
   bool operator==(const StoredRecord&) const = default;
 };
 

@@ -88,6 +88,24 @@ void normalize_holders(std::vector<FormerHolder>& holders) {
                [](FormerHolder& first, const FormerHolder& next) { first = next; });
 }
 
+void normalize_chunk_sets(std::vector<ChunkSet>& sets, const Attempt& removed_attempt) {
+  std::ranges::sort(sets, {}, &ChunkSet::attempt);
+  combine_runs(sets, &ChunkSet::attempt, [](ChunkSet& first, const ChunkSet& next) {
+    const auto get_rank = [](const ChunkSet& set) {
+      const Sha256State state = set.hash_state.value_or(Sha256State());
+      return std::tuple(state.byte_count, state.words, state.partial_block);
+    };
+    if (get_rank(first) < get_rank(next)) first.hash_state = next.hash_state;
+    first.deleted_size = std::max(first.deleted_size, next.deleted_size);
+  });
+  for (ChunkSet& set : sets) {
+    if (set.attempt <= removed_attempt || set.deleted_size == ChunkSet::kAllChunks ||
+        set.get_size() == 0) {
+      set.hash_state.reset();
+    }
+  }
+}
+
 // Keeps a prefix only if a tombstone could cover every longer one and leave it uncovered.
 void normalize_prefixes(std::vector<SyncedPrefix>& prefixes, const Attempt& removed_attempt) {
   std::ranges::sort(prefixes, [](const SyncedPrefix& left, const SyncedPrefix& right) {
@@ -159,6 +177,7 @@ std::uint64_t UploadState::get_known_size() const {
   for (const ExportRecord& object : exports) {
     if (!is_covered(object.attempt)) size = std::max(size, object.size);
   }
+  for (const ChunkSet& set : chunk_sets) size = std::max(size, set.get_size());
   return seal ? std::min(size, seal->size) : size;
 }
 
@@ -169,6 +188,9 @@ Attempt UploadState::find_owner(std::uint64_t size) const {
   }
   for (const ExportRecord& object : exports) {
     if (object.size >= size) owner = std::max(owner, object.attempt);
+  }
+  for (const ChunkSet& set : chunk_sets) {
+    if (set.get_size() >= size) owner = std::max(owner, set.attempt);
   }
   return owner;
 }
@@ -191,6 +213,7 @@ upload::Ordinal UploadState::get_lowest_ordinal() const {
   upload::Ordinal lowest = std::max(reserved_ordinal, latest_attempt.ordinal);
   if (removed_attempt.is_set()) lowest = std::min(lowest, removed_attempt.ordinal);
   if (!completions.empty()) lowest = std::min(lowest, completions.front().attempt.ordinal);
+  if (!chunk_sets.empty()) lowest = std::min(lowest, chunk_sets.front().attempt.ordinal);
   if (!synced_prefixes.empty()) lowest = std::min(lowest, synced_prefixes.front().attempt.ordinal);
   return lowest;
 }
@@ -204,6 +227,15 @@ const ExportRecord* UploadState::find_object() const {
   for (const ExportRecord& object : exports) {
     if (object.status != ObjectStatus::kVerified || is_covered(object.attempt)) continue;
     if (best == nullptr || get_rank(object) > get_rank(*best)) best = &object;
+  }
+  return best;
+}
+
+const ChunkSet* UploadState::find_chunks() const {
+  const ChunkSet* best = nullptr;
+  for (const ChunkSet& set : chunk_sets) {
+    if (seal && set.get_size() >= seal->size && !set.matches_seal(*seal)) continue;
+    if (set.get_size() > (best != nullptr ? best->get_size() : 0)) best = &set;
   }
   return best;
 }
@@ -314,6 +346,8 @@ UploadState merge_states(const UploadState& left, const UploadState& right) {
   normalize_prefixes(merged.synced_prefixes, merged.removed_attempt);
   normalize_exports(merged.exports);
   normalize_holders(merged.former_holders);
+  merged.chunk_sets = concatenate_lists(left.chunk_sets, right.chunk_sets);
+  normalize_chunk_sets(merged.chunk_sets, merged.removed_attempt);
   return merged;
 }
 

@@ -60,6 +60,25 @@ struct SyncedPrefix {
   bool operator==(const SyncedPrefix&) const = default;
 };
 
+// The chunk objects of one attempt. It is committed before the first of them is written. See
+// models/chunks.m.
+struct ChunkSet {
+  static constexpr std::uint64_t kAllChunks = UINT64_MAX;
+
+  Attempt attempt;
+  // Of the prefix that the archive has acknowledged. A tombstone, or kAllChunks, clears it.
+  std::optional<Sha256State> hash_state;
+  std::uint64_t deleted_size = 0;  // The chunks that end at or below it are deleted.
+
+  [[nodiscard]] std::uint64_t get_size() const { return hash_state ? hash_state->byte_count : 0; }
+  [[nodiscard]] bool matches_seal(const upload::Seal& seal) const {
+    return hash_state && get_size() == seal.size && hash_state->compute_digest() == seal.sha256;
+  }
+
+  HAUL_FIELDS(attempt, hash_state, deleted_size)
+  bool operator==(const ChunkSet&) const = default;
+};
+
 // A server that stored `size` bytes when a handoff ended without them, since nobody could read
 // them. Queries and repairs count its copy although it is no replica. See models/only_copy.m.
 struct FormerHolder {
@@ -182,8 +201,8 @@ struct UploadState {
   std::optional<Sha256Digest> expected_sha256;
   std::int64_t modification_time_ns = 0;
 
-  // A Seal and a completion first enter a state on a disk whose copy matches the Seal. They and the
-  // export records outlive a tombstone.
+  // A Seal and a completion first enter a state on a disk whose copy, or ChunkSet, matches the
+  // Seal. They and the export records outlive a tombstone.
   std::optional<upload::Seal> seal;
   std::vector<Completion> completions;        // By ascending attempt.
   std::vector<SyncedPrefix> synced_prefixes;  // Uncovered; attempts ascend and sizes descend.
@@ -215,6 +234,7 @@ struct UploadState {
   // The segments of the truck's root with this number have no Seal of the version. 0 once `seal` is
   // set. See models/reused_id.m.
   std::uint64_t unsealed_root_number = 0;
+  std::vector<ChunkSet> chunk_sets;  // By ascending attempt. Only racing attempts make two.
 
   [[nodiscard]] bool is_covered(const Attempt& attempt) const { return attempt <= removed_attempt; }
   // A replica acknowledges nothing further for `attempt`, whose truck must start another.
@@ -274,6 +294,8 @@ struct UploadState {
   // The verified object of an uncovered attempt with the most bytes, preferably a complete one and
   // a copy. Null if there is none.
   [[nodiscard]] const ExportRecord* find_object() const;
+  // The set with the most bytes that may be those of the Seal. Null if none has any.
+  [[nodiscard]] const ChunkSet* find_chunks() const;
 
   // Records that a disk has synced `size` bytes that `owner` owns.
   void add_synced_size(std::uint64_t size, const Attempt& owner);
@@ -291,7 +313,7 @@ struct UploadState {
               reserved_ordinal, archived_attempt, purged_attempt, manifest, fenced_attempt,
               last_append, saved_modification_time_ns, former_holders, recording_start_ns,
               removal_intent, declared_labels, notified_removal, policy, is_start_estimated,
-              catalog_root, superseded_end_ns, unsealed_root_number)
+              catalog_root, superseded_end_ns, unsealed_root_number, chunk_sets)
   bool operator==(const UploadState&) const = default;
 };
 

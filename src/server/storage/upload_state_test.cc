@@ -28,6 +28,10 @@ UploadState draw_state(RandomSource& random) {
   state.former_holders = {{random.draw_below(2), random.draw_below(3)}};
   state.record_append(random.draw_below(4), random.draw_u32() % 3);
   state.add_synced_size(random.draw_below(4));
+  state.chunk_sets = {
+      {draw_attempt(),
+       Sha256State{.words = {random.draw_u32() % 2}, .byte_count = random.draw_below(3)},
+       random.draw_bool(0.2) ? ChunkSet::kAllChunks : random.draw_below(2)}};
   if (random.draw_bool(0.5)) {
     state.seal = upload::Seal{random.draw_below(2)};
     state.completions = {{state.latest_attempt, random.draw_u32() % 3, random.draw_bool(0.5)}};

@@ -43,6 +43,7 @@ class WriterTable::Handle final : public CopyWriter {
                                  range.provenance});
   }
   void flush_data() override { table_.flush_data(*writer_); }
+  void set_staging(bool is_staging) override { writer_->is_staging = is_staging; }
 
  private:
   WriterTable& table_;

@@ -8,7 +8,11 @@ namespace {
 void damage_objects(SimulatedArchive& archive, FaultTimeline& timeline) {
   SeededRandom& random = timeline.get_random();
   const double probability = draw_log_uniform(random, 0.05, 1.0);
-  for (const std::string& key : archive.list_data_keys()) {
+  std::vector<std::string> keys = archive.list_data_keys();
+  for (const ArchivedObject* chunk : archive.get_chunks()) {
+    if (chunk->is_present()) keys.push_back(chunk->key);
+  }
+  for (const std::string& key : keys) {
     if (!random.draw_bool(probability)) continue;
     const bool is_lost = random.draw_bool(0.5);
     is_lost ? archive.lose_object(key) : archive.alter_object(key);

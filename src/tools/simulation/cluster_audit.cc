@@ -4,6 +4,7 @@
 
 #include <algorithm>
 
+#include "tools/simulation/archived_chunks.h"
 #include "tools/simulation/synced_state.h"
 
 namespace haul::simulation {
@@ -40,6 +41,7 @@ class Auditor {
     if (!wait_until(kRepairTimeout, [&] {
           deficit = find_missing_copy();
           if (deficit.empty() && cluster_.get_shape().has_archive) deficit = find_export_deficit();
+          if (deficit.empty()) deficit = find_surplus_chunk();
           return deficit.empty();
         })) {
       report_timeout(deficit);
@@ -273,6 +275,32 @@ class Auditor {
       for (const ArchivedObject* object : cluster_.get_archive().find_objects(key, 1)) {
         if (!object->is_present()) continue;
         return fmt::format("{} is not listed, but has object {}", describe_key(key), object->key);
+      }
+    }
+    return {};
+  }
+
+  // A chunk may stay only while a removal would find it, and no object has its bytes.
+  std::string find_surplus_chunk() {
+    if (std::ranges::none_of(cluster_.get_archive().get_chunks(), &ArchivedObject::is_present))
+      return {};
+    std::deque<SyncedState> disks = read_disks();
+    for (const ArchivedObject* object : cluster_.get_archive().get_chunks()) {
+      const auto chunk =
+          object->is_present() ? decode_chunk(world_.get_files(), *object) : std::nullopt;
+      if (!chunk) continue;
+      storage::UploadState state;
+      for (SyncedState& disk : disks) {
+        if (const auto record = disk.find_record(chunk->key))
+          state = merge_states(state, record->state);
+      }
+      const storage::Attempt attempt{chunk->ordinal};
+      const storage::ExportRecord* exported = state.find_object();
+      if (state.is_covered(attempt) ||
+          std::ranges::count(state.chunk_sets, attempt, &storage::ChunkSet::attempt) == 0 ||
+          (exported != nullptr && exported->size >= chunk->end_offset &&
+           (!exported->is_partial || exported->attempt >= attempt))) {
+        return fmt::format("{} keeps chunk {}", describe_key(chunk->key), object->key);
       }
     }
     return {};

@@ -2,9 +2,21 @@
 
 #include <algorithm>
 
+#include "tools/simulation/archived_chunks.h"
 #include "tools/simulation/simulated_cluster.h"
 
 namespace haul::simulation {
+namespace {
+
+constexpr std::size_t kChunkHolderIndex = SIZE_MAX;
+
+bool has_lost_chunk(SimulatedCluster& cluster, const upload::VersionKey& key) {
+  return std::ranges::any_of(
+      find_chunks(cluster.get_world().get_files(), cluster.get_archive(), key),
+      [](const ArchivedChunk& chunk) { return chunk.object->is_damaged; });
+}
+
+}  // namespace
 
 DurabilityChecker::DurabilityChecker(SimulatedCluster& cluster, double check_probability)
     : cluster_(cluster),
@@ -129,7 +141,30 @@ void DurabilityChecker::check_dropped_copy(std::size_t server_index,
   }
 }
 
+void DurabilityChecker::check_deleted_chunk(const ArchivedObject& object) {
+  const std::optional<ArchivedChunk> chunk = decode_chunk(world_.get_files(), object);
+  if (!chunk || may_be_removed(chunk->key, chunk->ordinal) ||
+      may_be_removed_before_open(chunk->key, chunk->ordinal)) {
+    return;
+  }
+  // The chunks have stood in for a second disk's copy.
+  if (std::ranges::count(evictions_[chunk->key], kChunkHolderIndex, &Eviction::server_index) == 0) {
+    world_.get_history().copy_losses.push_back({{world_.get_time()}, to_version(chunk->key)});
+    evictions_[chunk->key].push_back({kChunkHolderIndex, UINT64_MAX});
+  }
+  // The Seal of a fork may select a shorter content.
+  const std::uint64_t size = world_.get_files().is_forked(chunk->key) ? 0 : chunk->end_offset;
+  if (std::ranges::none_of(
+          cluster_.get_archive().find_objects(chunk->key, size),
+          [](const auto* other) { return other->is_present() || other->is_damaged; })) {
+    world_.report_violation(
+        fmt::format("P8: chunk {} of {} was deleted, but no object has its bytes", object.key,
+                    describe_key(chunk->key)));
+  }
+}
+
 void DurabilityChecker::check_deleted_object(const ArchivedObject& object) {
+  if (object.is_chunk()) return check_deleted_chunk(object);
   std::string violation;
   for (const upload::VersionKey& key : world_.get_files().list_keys()) {
     if (std::ranges::count(cluster_.get_archive().find_objects(key, 0), &object) == 0) continue;
@@ -201,6 +236,7 @@ bool DurabilityChecker::has_removal_since(const upload::VersionKey& key, TimePoi
 
 bool DurabilityChecker::may_be_lost(const upload::VersionKey& key) const {
   if (cluster_.is_single_server() && cluster_.get_damaged_server()) return true;
+  if (has_lost_chunk_and_disk(key)) return true;
   const auto found = reported_versions_.find(key);
   const ReportedVersion version =
       found == reported_versions_.end() ? ReportedVersion() : found->second;
@@ -208,6 +244,24 @@ bool DurabilityChecker::may_be_lost(const upload::VersionKey& key) const {
   return std::ranges::any_of(cluster_.get_archive().find_objects(key, 0), [&](const auto* object) {
     return object->is_damaged && object->ended_at >= version.completion_opened_at;
   });
+}
+
+bool DurabilityChecker::has_lost_chunk_and_disk(const upload::VersionKey& key) const {
+  return !damaged_server_indexes_.empty() && has_lost_chunk(cluster_, key);
+}
+
+bool DurabilityChecker::is_committed_by_chunks(const upload::VersionKey& key, std::uint64_t offset,
+                                               TimePoint since, int required_count) {
+  if (offset == 0 || get_chunked_size(find_chunks(world_.get_files(), cluster_.get_archive(), key),
+                                      since) < offset)
+    return false;
+  int record_count = 0;
+  for (const std::size_t index : cluster_.list_servers_by_preference(key.truck)) {
+    const auto record = SyncedState(cluster_.get_server(index).get_disk()).find_record(key);
+    if (record && record->state.get_known_size() >= offset) ++record_count;
+    if (record_count >= required_count) return true;
+  }
+  return false;
 }
 
 std::optional<upload::Seal> DurabilityChecker::find_seal(const storage::UploadRecord& record) {
@@ -220,6 +274,7 @@ bool DurabilityChecker::may_depend_on_object(const upload::VersionKey& key,
                                              const ReportedVersion& version) const {
   if (!cluster_.get_shape().evicts) return false;
   std::set<std::size_t> server_indexes = damaged_server_indexes_;
+  if (has_lost_chunk(cluster_, key)) server_indexes.insert(kChunkHolderIndex);
   if (const auto found = evictions_.find(key); found != evictions_.end()) {
     for (const Eviction& eviction : found->second) {
       std::uint64_t offset = 0;
@@ -249,6 +304,10 @@ std::string DurabilityChecker::find_deficit(const upload::VersionKey& key, std::
       std::ranges::any_of(cluster_.get_archive().find_objects(key, offset),
                           [&](const ArchivedObject* object) { return object->ended_at >= since; });
   int copy_count = has_object ? required_count : 0;
+  // The chunks are one copy. Once a disk has failed, it may have been the one with the other.
+  if (!has_object &&
+      is_committed_by_chunks(key, offset, since.value_or(TimePoint()), required_count))
+    copy_count = damaged_server_indexes_.empty() ? 1 : required_count;
   int completion_count = is_complete ? 0 : required_count;
   std::string copies;
   for (const std::size_t index : cluster_.list_servers_by_preference(key.truck)) {

@@ -76,6 +76,12 @@ class DurabilityChecker {
   // Whether a quorum of servers has freed the version in favour of an object, or had a disk fault.
   [[nodiscard]] bool may_depend_on_object(const upload::VersionKey& key,
                                           const ReportedVersion& version) const;
+  void check_deleted_chunk(const ArchivedObject& object);
+  // A disk has failed, and the archive has lost a chunk of the version.
+  [[nodiscard]] bool has_lost_chunk_and_disk(const upload::VersionKey& key) const;
+  // The chunks have had the prefix since `since`, and `required_count` disks record its size.
+  bool is_committed_by_chunks(const upload::VersionKey& key, std::uint64_t offset, TimePoint since,
+                              int required_count);
   SyncedPrefix read_prefix(std::size_t server_index, const upload::VersionKey& key);
   // Empty if enough disks other than `excluded_index` have synced the prefix, or an object has had
   // it since `since`, if that is given. Otherwise it describes what the disks have.

@@ -35,6 +35,17 @@ std::vector<AgentShape> draw_agents(RandomSource& random) {
   return agents;
 }
 
+// The files are a few hundred kB, and the faults last seconds.
+catalog::ChunkLimits draw_chunk_limits(RandomSource& random) {
+  const auto chunk_size = static_cast<std::uint64_t>(draw_log_uniform(random, 8e3, 2e5));
+  return {.min_file_size = 4 * kKibibyte,
+          .chunk_size = chunk_size,
+          .chunk_interval = draw_log_uniform(random, 200ms, 4s),
+          .max_staged_size = 3 * chunk_size,
+          .fallback_delay = draw_log_uniform(random, 300ms, 5s),
+          .copy_delay = draw_log_uniform(random, 2s, 60s)};
+}
+
 ClusterShape draw_shape(std::uint64_t seed) {
   SeededRandom random(SeededRandom(seed).draw_u64());
   const std::size_t member_count = draw_choice(random, {1U, 3U, 3U, 4U, 4U, 5U});
@@ -69,6 +80,9 @@ ClusterShape draw_shape(std::uint64_t seed) {
   SeededRandom catalog_random(~seed);
   if (catalog_random.draw_bool(0.7))
     shape.catalog_delay = draw_log_uniform(catalog_random, 50ms, 20s);
+  SeededRandom chunk_random(SeededRandom(~seed).draw_u64());
+  if (shape.evicts && chunk_random.draw_bool(0.4))
+    shape.chunk_limits = draw_chunk_limits(chunk_random);
   return shape;
 }
 
@@ -149,17 +163,17 @@ ClusterRunResult run_shape(const ClusterShape& shape) {
   }
 
   const history::History& history = cluster.get_world().get_history();
-  return {
-      fmt::format(
-          "{} servers, {} trucks, has_archive={} evicts={} catalog_delay_s={}\n{}{}{} uploads, {} "
-          "removes, {} checked erasures by age, {} gets, {} lists: {} "
-          "observations\n",
-          shape.member_count, shape.truck_count, shape.has_archive, shape.evicts,
-          to_seconds(shape.catalog_delay), timeline.get_log(),
-          cluster.describe_state() + describe_records(cluster), history.uploads.size(),
-          history.removes.size(), cluster.get_age_checker().count_checked_erasures(),
-          history.gets.size(), history.lists.size(), observation_count),
-      observation_count, cluster.get_world().get_violations()};
+  return {fmt::format("{} servers, {} trucks, has_archive={} evicts={} catalog_delay_s={} "
+                      "chunks={}\n{}{}{} uploads, {} "
+                      "removes, {} checked erasures by age, {} gets, {} lists: {} "
+                      "observations\n",
+                      shape.member_count, shape.truck_count, shape.has_archive, shape.evicts,
+                      to_seconds(shape.catalog_delay), cluster.get_archive().get_chunks().size(),
+                      timeline.get_log(), cluster.describe_state() + describe_records(cluster),
+                      history.uploads.size(), history.removes.size(),
+                      cluster.get_age_checker().count_checked_erasures(), history.gets.size(),
+                      history.lists.size(), observation_count),
+          observation_count, cluster.get_world().get_violations()};
 }
 
 // The audit expects that nothing changes, so the deletions end first.
@@ -241,6 +255,17 @@ ClusterRunResult run_random_retention(std::uint64_t seed) {
 }
 
 ClusterRunResult run_random_cluster(std::uint64_t seed) { return run_shape(draw_shape(seed)); }
+
+ClusterRunResult run_random_chunks(std::uint64_t seed) {
+  ClusterShape shape = draw_shape(seed);
+  shape.member_count = std::max(shape.member_count, cluster::kReplicaCount);
+  shape.spare_count = 2;
+  shape.has_archive = shape.evicts = true;
+  shape.archive_features.reports_locks = true;
+  SeededRandom random(seed);
+  shape.chunk_limits = draw_chunk_limits(random);
+  return run_shape(shape);
+}
 
 ClusterRunResult run_random_agent(std::uint64_t seed) {
   ClusterShape shape = draw_shape(seed);

@@ -16,6 +16,8 @@ struct ClusterRunResult {
 // Runs ClusterLoad and ClusterFaults for 20 s of virtual time, then audit_cluster(). Some runs then
 // lose every disk, and repeat the load and the audit on the index that the archive restores.
 ClusterRunResult run_random_cluster(std::uint64_t seed);
+// The same, always with `commit_through_archive`.
+ClusterRunResult run_random_chunks(std::uint64_t seed);
 // The same with one agent, whose faults and rotations are several times as frequent.
 ClusterRunResult run_random_agent(std::uint64_t seed);
 // The same over years, with PolicyLoad. At the end every version must expire.

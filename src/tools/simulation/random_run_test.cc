@@ -72,6 +72,14 @@ TEST(RandomRunTest, ClusterSeedsKeepThePromises) {
   }
 }
 
+TEST(RandomRunTest, ChunkSeedsKeepThePromises) {
+  for (std::uint64_t seed = 1; seed <= 3; ++seed) {
+    const ClusterRunResult result = run_random_chunks(seed);
+    EXPECT_THAT(result.violations, testing::IsEmpty()) << "haul stress chunks --seed " << seed;
+    EXPECT_THAT(result.log, testing::Not(testing::HasSubstr(" chunks=0")));
+  }
+}
+
 TEST(RandomRunTest, RetentionSeedsKeepThePromises) {
   for (std::uint64_t seed = 1; seed <= 2; ++seed) {
     const ClusterRunResult result = run_random_retention(seed);

@@ -114,8 +114,10 @@ class SimulatedArchive::Client final : public exporter::Target {
                    if (archive.is_locked(key)) {
                      return make_error(ErrorCause::kPermissionDenied, "object {} is locked", key);
                    }
-                   if (is_data_key(key) && archive.present_objects_.contains(key)) {
-                     archive.observer_(*archive.present_objects_.at(key));
+                   const auto object = archive.present_objects_.find(key);
+                   if (object != archive.present_objects_.end() &&
+                       (is_data_key(key) || object->second->is_chunk())) {
+                     archive.observer_(*object->second);
                    }
                    archive.end_object(key, false);
                    return Expected<>();
@@ -307,6 +309,7 @@ exporter::WriteResult SimulatedArchive::write_object(const exporter::ObjectHeade
   all_objects_.push_back(std::make_unique<ArchivedObject>(
       ArchivedObject{header.key, std::move(content), tag, kNever, false, {reader_id}}));
   present_objects_[header.key] = all_objects_.back().get();
+  if (all_objects_.back()->is_chunk()) chunks_.push_back(all_objects_.back().get());
   return exporter::WriteReceipt{tag, features_.echoes_checksums};
 }
 

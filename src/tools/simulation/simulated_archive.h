@@ -44,6 +44,7 @@ struct ArchivedObject {
   std::set<std::uint64_t> reader_ids;  // The targets that have written or inspected it.
 
   [[nodiscard]] bool is_present() const { return ended_at == kNever; }
+  [[nodiscard]] bool is_chunk() const { return key.starts_with(".haul/chunks/"); }
 };
 
 class SimulatedArchive {
@@ -63,6 +64,8 @@ class SimulatedArchive {
 
   // The present objects with file content, without manifests and other metadata.
   [[nodiscard]] std::vector<std::string> list_data_keys() const;
+  // Present or not.
+  [[nodiscard]] const std::vector<const ArchivedObject*>& get_chunks() const { return chunks_; }
   // Refuses the deletion of the object. Requires ArchiveFeatures::has_locks.
   void set_lock(const std::string& key, bool is_locked);
   void lose_object(const std::string& key);
@@ -87,6 +90,7 @@ class SimulatedArchive {
   SeededRandom random_;
   ArchiveConditions conditions_;
   std::vector<std::unique_ptr<ArchivedObject>> all_objects_;
+  std::vector<const ArchivedObject*> chunks_;
   std::map<std::string, ArchivedObject*> present_objects_;
   std::map<std::string, std::map<std::size_t, Buffer>> multipart_uploads_;
   std::set<std::string> locked_keys_;

@@ -116,6 +116,8 @@ SimulatedServerConfig SimulatedCluster::make_server_config(std::size_t index) {
     config.webhook = &webhook_;
     config.node.export_delay = shape_.export_delay;
     config.exporter = {.evict = shape_.evicts,
+                       .commit_through_archive = shape_.chunk_limits.has_value(),
+                       .chunk_limits = shape_.chunk_limits.value_or(catalog::ChunkLimits()),
                        .partial_idle_time = shape_.partial_idle_time,
                        .part_bytes = kExportPartSize,
                        .scrub_interval = shape_.scrub_interval,

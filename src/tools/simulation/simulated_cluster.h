@@ -40,6 +40,7 @@ struct ClusterShape {
   bool has_archive = false;  // And a webhook.
   bool evicts = false;
   ArchiveFeatures archive_features;
+  std::optional<catalog::ChunkLimits> chunk_limits;  // Set for `commit_through_archive`.
   Duration partial_idle_time = 1h;
   Duration scrub_interval = 10s;
   Duration catalog_delay = 24h;

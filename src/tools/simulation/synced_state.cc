@@ -59,6 +59,11 @@ std::string SyncedState::describe_record(const upload::VersionKey& key) {
     text += fmt::format(" completion({}, is_notified={})", completion.attempt.ordinal.value,
                         completion.is_notified);
   }
+  if (record->has_staged_bytes()) text += " is_staged=true";
+  for (const storage::ChunkSet& set : state.chunk_sets) {
+    text += fmt::format(" chunks({}, size={}, deleted_size={})", set.attempt.ordinal.value,
+                        set.get_size(), set.deleted_size);
+  }
   for (const storage::ExportRecord& object : state.exports) {
     text +=
         fmt::format(" object({}, size={}, status={}, revision={})", object.attempt.ordinal.value,

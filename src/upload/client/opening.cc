@@ -16,6 +16,12 @@ bool is_content_addressed(const Upload& upload) {
          upload.source->get_description().upload_id == derive_upload_id(*upload.seal);
 }
 
+StagingSupport select_staging(const SourceDescription& description) {
+  const bool needs_commits =
+      description.is_single_pass || description.rank == Rank::kLive || description.opens_at_once;
+  return needs_commits ? StagingSupport::kDeclined : StagingSupport::kAccepted;
+}
+
 }  // namespace
 
 Opening::Opening(TimePoint now, Handle handle, const Upload& upload, OutgoingStream& ranges)
@@ -58,7 +64,8 @@ void Opening::attach_connection(Connection& connection, const Upload& upload) {
            .checks_order = upload.needs_order_check(),
            .recording_start_ns = description.recording_start_ns,
            .labels = description.labels,
-           .has_derived_id = is_content_addressed_ && upload.needs_order_check()});
+           .has_derived_id = is_content_addressed_ && upload.needs_order_check(),
+           .staging = select_staging(description)});
 }
 
 void Opening::update_connections(TimePoint now, const ConnectionPool& pool, const Upload& upload) {

@@ -43,6 +43,11 @@ void Sender::handle_message(TimePoint now, const ReceivedMessage& message) {
     if (opening->record_check(now, checked->checked_size))
       upload->rewind_check(checked->checked_size);
     queue_.record_check(now, *upload, checked->checked_size);
+  } else if (const auto* staged = std::get_if<Staged>(&message.body)) {
+    const auto [opening, upload] = find_opening(staged->handle);
+    if (opening == nullptr) return;
+    opening->record_activity(now);
+    queue_.record_staging(now, *upload, staged->staged_offset);
   } else if (const auto* credit = std::get_if<OpenCredit>(&message.body)) {
     open_credit_ = std::clamp<std::size_t>(credit->handle_count, 1, kMaxOpenUploadCount);
   }

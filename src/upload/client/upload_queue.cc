@@ -147,6 +147,14 @@ void UploadQueue::record_check(TimePoint now, Upload& upload, std::uint64_t chec
   restart_deadline(now, upload);
 }
 
+// Bytes that are staged again are no progress, so servers that never commit cannot defer the
+// deadline.
+void UploadQueue::record_staging(TimePoint now, Upload& upload, std::uint64_t staged_offset) {
+  if (staged_offset <= std::max(upload.staged_offset, upload.committed_offset)) return;
+  upload.staged_offset = staged_offset;
+  restart_deadline(now, upload);
+}
+
 void UploadQueue::record_removal(Upload& upload, const SocketAddress& server, const Error& error,
                                  bool is_only_fenced) {
   if (upload.source->get_description().supplies_ordinal) return fail_upload(upload, server, error);
@@ -158,7 +166,7 @@ void UploadQueue::record_removal(Upload& upload, const SocketAddress& server, co
   }
   upload.ordinal = {};
   upload.committed_offset = upload.recommitted_offset = upload.received_offset = 0;
-  upload.sent_offset = upload.checked_size = upload.confirmed_offset = 0;
+  upload.sent_offset = upload.checked_size = upload.confirmed_offset = upload.staged_offset = 0;
   update_pending(upload);
 }
 
@@ -215,7 +223,7 @@ void UploadQueue::extend_deadline(TimePoint now) {
 
 bool UploadQueue::raise_committed_offset(TimePoint now, Upload& upload, std::uint64_t offset) {
   if (offset <= upload.committed_offset) return false;
-  upload.committed_offset = offset;
+  upload.committed_offset = upload.staged_offset = offset;
   restart_deadline(now, upload);
   if (!upload.is_pending()) update_pending(upload);
   return true;

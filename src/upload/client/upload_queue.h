@@ -27,6 +27,7 @@ struct Upload {
   std::uint64_t committed_offset = 0;
   std::uint64_t recommitted_offset = 0;  // In a Committed message, which may repeat lost bytes.
   std::uint64_t checked_size = 0;        // In a Checked message.
+  std::uint64_t staged_offset = 0;       // In a Staged message since the last commit.
   std::uint64_t received_offset = 0;
   std::uint64_t sent_offset = 0;  // The source has been read, or has checked a prefix, up to here.
   std::uint64_t rechecked_bytes = 0;  // The sum of what rewind_check() has subtracted.
@@ -100,12 +101,13 @@ class UploadQueue {
   // Fills in the upload count and the byte sums.
   void summarize(ClientStatus& status) const;
 
-  // Each may queue an event. `upload` may be destroyed by all but the first four.
+  // Each may queue an event. `upload` may be destroyed by all but the first five.
   void record_opening(TimePoint now, Upload& upload, const SocketAddress& server,
                       const Opened& opened);
   void record_commit(TimePoint now, Upload& upload, const SocketAddress& server,
                      std::uint64_t offset);
   void record_check(TimePoint now, Upload& upload, std::uint64_t checked_size);
+  void record_staging(TimePoint now, Upload& upload, std::uint64_t staged_offset);
   // The upload is not stalled at the server: more of it has arrived, or its connections failed.
   void clear_overtaking(const Upload& upload);
   // An outage delays every upload, so it must not fail the overtaken one before the others.

@@ -53,6 +53,7 @@ struct OpenRequest {
   std::int64_t recording_start_ns = 0;  // 0 if unknown.
   upload::Labels labels;
   IdOrigin id_origin = IdOrigin::kOwn;
+  upload::StagingSupport staging = upload::StagingSupport::kUnknown;
 };
 
 // A writer's appends are one content. They may precede OpenedReply if they start at offset 0. If
@@ -88,7 +89,8 @@ struct ReservedReply {
 struct OpenedReply {
   // May be lower than one reported earlier, while replicas are catching up.
   std::uint64_t committed_offset = 0;
-  // Where to append: committed_offset, unless replicas must receive committed bytes again.
+  // Where to append: committed_offset, unless replicas must receive committed bytes again, or
+  // staged ones follow.
   std::uint64_t resume_offset = 0;
   // At resume_offset. Empty only if that is the size in `seal`.
   std::optional<Sha256State> resume_state;
@@ -111,6 +113,12 @@ struct CommittedReply {
 // The replicas are reading the stored bytes back, and have advanced. May precede OpenedReply.
 struct CheckedReply {
   std::uint64_t checked_size = 0;
+};
+
+// The entry server has these bytes, and commits them with its next chunk. They are not saved. It is
+// repeated while the commit waits for the archive.
+struct StagedReply {
+  std::uint64_t staged_offset = 0;
 };
 
 // The stored bytes match `seal`, and the attempt's completion is committed. Follows SealRequest and
@@ -139,7 +147,7 @@ struct ReleasedReply {
 struct IngestReply {
   WriterId writer_id = 0;
   std::variant<ReservedReply, OpenedReply, CommittedReply, CompletedReply, FailedReply,
-               ReleasedReply, CheckedReply>
+               ReleasedReply, CheckedReply, StagedReply>
       body;
 };
 

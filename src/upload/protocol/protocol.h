@@ -86,9 +86,10 @@ struct Open {
   std::int64_t recording_start_ns = 0;  // Since 1970; 0 if unknown.
   Labels labels;
   bool has_derived_id = false;  // Only with `checks_order`, which withholds the Seal that shows it.
+  StagingSupport staging = StagingSupport::kUnknown;
   HAUL_FIELDS(handle, name, upload_id, ordinal, should_reserve, priority, expected_size,
               modification_time_ns, known_committed_offset, seal, sends_unchecked_data,
-              checks_order, recording_start_ns, labels, has_derived_id)
+              checks_order, recording_start_ns, labels, has_derived_id, staging)
 };
 
 struct AssignOrdinal {
@@ -292,6 +293,13 @@ struct Checked {
   HAUL_FIELDS(handle, checked_size)
 };
 
+// One server has these bytes, and commits them later. They are not saved.
+struct Staged {
+  Handle handle = 0;
+  std::uint64_t staged_offset = 0;
+  HAUL_FIELDS(handle, staged_offset)
+};
+
 // The highest of the truck's reports and listings, if this connection has not carried it.
 struct HighestStamp {
   ReportStamp stamp;
@@ -301,7 +309,7 @@ struct HighestStamp {
 using ServerMessage =
     std::variant<SessionClose, Welcome, PreferredServers, Progress, RecordFailure, Receipt,
                  Rejected, UploadReply, OpenCredit, Data, StreamReport, DocumentPart,
-                 DocumentReceived, Checked, HighestStamp, Admission, UnknownAlternative>;
+                 DocumentReceived, Checked, HighestStamp, Admission, Staged, UnknownAlternative>;
 
 Expected<> validate_upload_name(const std::string& name);
 Expected<> validate_truck_report(const TruckReport& report);

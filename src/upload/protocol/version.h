@@ -11,6 +11,13 @@
 
 namespace haul::upload {
 
+// Whether the commits of an upload may be sparse, with Staged messages between them.
+enum class StagingSupport : std::uint8_t {
+  kUnknown = 0,  // The truck has release 0.2.1.
+  kAccepted = 1,
+  kDeclined = 2,  // A followed log or a stream, whose reader waits for each commit.
+};
+
 // Names one byte stream under one name of one truck. Random, or from derive_upload_id().
 using VersionId = std::array<std::uint8_t, 16>;
 

@@ -145,6 +145,13 @@ void ServerPool::handle_reply(TimePoint now, const ingest::IngestReply& reply) {
     }
     return;
   }
+  if (const auto* staged = std::get_if<ingest::StagedReply>(&reply.body)) {
+    if (!entry.upload.raise_staged_offset(staged->staged_offset)) return;
+    for (const SessionId id : entry.session_ids) {
+      append_frame(get_output(id).frames, Staged{writer.handle, staged->staged_offset});
+    }
+    return;
+  }
   const UploadReply message = entry.upload.handle_reply(reply, context_.requests);
   if (!std::holds_alternative<ingest::OpenedReply>(reply.body) &&
       !std::holds_alternative<ingest::CommittedReply>(reply.body)) {

@@ -39,7 +39,8 @@ Expected<> ServerUpload::handle_open(const std::string& truck, const Open& open,
                             .checks_order = open.checks_order,
                             .recording_start_ns = open.recording_start_ns,
                             .labels = open.labels,
-                            .id_origin = find_id_origin(open)});
+                            .id_origin = find_id_origin(open),
+                            .staging = open.staging});
     is_reserving_ = open.should_reserve && !open.ordinal.is_assigned();
     if (is_reserving_)
       requests.emplace_back(ingest::ReserveRequest{truck, open.name, 0, open.upload_id});
@@ -185,7 +186,8 @@ bool ServerUpload::is_final(const UploadReply& reply) const {
 
 bool ServerUpload::is_waiting_for_storage() const {
   return is_reserving_ || state_ == State::kOpening || is_seal_forwarded_ ||
-         (state_ == State::kOpen && get_window().prefix_size > committed_offset_);
+         (state_ == State::kOpen &&
+          get_window().prefix_size > std::max(committed_offset_, staged_offset_));
 }
 
 }  // namespace haul::upload

@@ -3,6 +3,7 @@
 
 #include <memory>
 #include <optional>
+#include <utility>
 #include <vector>
 
 #include "upload/protocol/ingest.h"
@@ -32,6 +33,10 @@ class ServerUpload {
   Expected<bool> add_range(std::uint64_t offset, const SharedBytes& data, Requests& requests);
   // Returns what the truck must be told. Precondition: `reply` is not a ReleasedReply.
   UploadReply handle_reply(const ingest::IngestReply& reply, Requests& requests);
+  // Returns true if the offset has risen.
+  bool raise_staged_offset(std::uint64_t offset) {
+    return offset > std::exchange(staged_offset_, std::max(staged_offset_, offset));
+  }
   // One connection delivers in order, and needs credit only until there is an ordinal.
   void raise_credit(bool is_striped);
 
@@ -65,6 +70,7 @@ class ServerUpload {
   Opened opened_;                      // In kOpen.
   std::uint64_t expected_size_ = 0;
   std::uint64_t committed_offset_ = 0;
+  std::uint64_t staged_offset_ = 0;
 };
 
 }  // namespace haul::upload

@@ -85,6 +85,10 @@ class Context {
   [[nodiscard]] std::vector<KnownIncarnation> list_incarnations() const;
   [[nodiscard]] std::uint64_t get_map_version() const { return condition.map_version; }
   [[nodiscard]] std::string get_server_name(ServerId server) const;
+  // Null without an export target.
+  [[nodiscard]] catalog::ChunkArchive* find_chunk_archive() const {
+    return archive != nullptr ? archive->get_chunk_archive() : nullptr;
+  }
 
   // Runs `event` in the next run_events(), in order.
   void post_event(Event event) { events_.push_back(std::move(event)); }

@@ -20,7 +20,7 @@ std::size_t estimate_content_size(const Body& /*body*/) {
 std::size_t estimate_content_size(const WriteRequest& request) {
   std::size_t size = request.opening ? estimate_size(request.opening->key, {}) : 0;
   for (const SharedBytes& chunk : request.chunks) size += chunk.size() + 8;
-  return size + (request.base_state ? kEntrySize : 0);
+  return size + (request.base_state ? kEntrySize : 0) + (request.chunk_record ? kEntrySize : 0);
 }
 
 std::size_t estimate_content_size(const SyncRequest& request) {

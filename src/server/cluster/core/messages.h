@@ -71,6 +71,13 @@ struct MapNotice {
   HAUL_FIELDS(map)
 };
 
+// What a replica does for one write operation. The last two commit through chunks.
+enum class WriteRole : std::uint8_t {
+  kReplica = 0,
+  kStager = 1,   // The entry server, which stores the bytes without raising the known size.
+  kWitness = 2,  // It stores only the chunk records and the Seal.
+};
+
 struct WriteOpening {
   VersionKey key;
   upload::Ordinal ordinal;
@@ -82,9 +89,10 @@ struct WriteOpening {
   upload::Labels labels;
   bool is_urgent = false;
   ingest::IdOrigin id_origin = ingest::IdOrigin::kOwn;
+  WriteRole role = WriteRole::kReplica;
 
   HAUL_FIELDS(key, ordinal, expected_size, expected_sha256, modification_time_ns, checks_order,
-              recording_start_ns, labels, is_urgent, id_origin)
+              recording_start_ns, labels, is_urgent, id_origin, role)
 };
 
 struct WriteSeal {
@@ -92,6 +100,13 @@ struct WriteSeal {
   std::int64_t modification_time_ns = 0;
   std::int64_t unix_seconds = 0;
   HAUL_FIELDS(seal, modification_time_ns, unix_seconds)
+};
+
+// The attempt's storage::ChunkSet. The first one has no bytes, and precedes every chunk.
+struct ChunkRecord {
+  Sha256State hash_state;
+  std::int64_t unix_seconds = 0;
+  HAUL_FIELDS(hash_state, unix_seconds)
 };
 
 // The parts apply in the order of the fields, so a small file is one message. The replica sends a
@@ -109,8 +124,9 @@ struct WriteRequest {
   bool is_repair_urgent = false;
   std::optional<WriteSeal> seal;
   bool is_last = false;
+  std::optional<ChunkRecord> chunk_record;  // Applies before `seal`.
   HAUL_FIELDS(request_number, opening, needs_hash_state, chunks, base_state, sent_offset,
-              should_flush, repair_size, is_repair_urgent, seal, is_last)
+              should_flush, repair_size, is_repair_urgent, seal, is_last, chunk_record)
 };
 
 enum class AttemptPhase : std::uint8_t { kOpen = 0, kCompleted = 1, kRemoved = 2 };
@@ -140,10 +156,13 @@ struct WriteStatus {
   // With a refusal: it is current, has no record, and cannot look the stored id up in the segments,
   // which have no completion of this attempt.
   bool is_id_unknown = false;
+  // Only for a stager, whose held_size includes staged bytes, and for a witness.
+  bool is_stageable = false;               // The version has no bytes but this attempt's chunks.
+  std::optional<Sha256State> chunk_state;  // Of the attempt's durable ChunkRecord.
   HAUL_FIELDS(request_number, sent_offset, standing, phase, held_size, accepted_size, released_size,
               required_size, prefix_digest, hash_state, seal, removal_count, is_repairing, refusal,
               appended_state, is_unrepairable, outranking_epoch, awaits_quorum, is_only_fenced,
-              is_id_unknown)
+              is_id_unknown, is_stageable, chunk_state)
 };
 
 // The replica has read back this much of its copy. Until it has read all, it completes no attempt

@@ -1,6 +1,7 @@
 // The settings and the statistics of a cluster node.
 #pragma once
 
+#include <array>
 #include <cstdint>
 #include <string>
 #include <vector>
@@ -39,6 +40,22 @@ struct NodeConfig {
   bool operator==(const NodeConfig&) const = default;
 };
 
+// Why an upload commits by replication, and not through chunks.
+enum class ReplicationCause : std::uint8_t {
+  kDisabled,  // `commit_through_archive` is off.
+  kSize,      // See catalog::ChunkLimits.
+  kUrgent,
+  kGrowing,    // A followed log, a stream, or a file that has outgrown its expected size.
+  kOldTruck,   // It does not know the Staged message.
+  kPlacement,  // The entry server is no replica of the truck, or a handoff moves the truck.
+  kResumed,    // The version has bytes of another attempt, or replicated ones.
+  kArchive,    // It is unusable, slow or failing.
+  kDisk,       // The entry server cannot store or restore the bytes.
+};
+inline constexpr std::array kReplicationCauseNames{"disabled", "size",      "urgent",
+                                                   "growing",  "old_truck", "placement",
+                                                   "resumed",  "archive",   "disk"};
+
 // Totals since the process started.
 struct NodeCounters {
   std::uint64_t sent_message_count = 0;
@@ -48,6 +65,9 @@ struct NodeCounters {
   std::uint64_t foreign_frame_count = 0;  // From servers of another cluster.
   std::uint64_t redirection_count = 0;
   std::uint64_t committed_byte_count = 0;  // Through this server as the entry point.
+  std::uint64_t chunked_byte_count = 0;    // The part of that which has committed through chunks.
+  // By ReplicationCause. A fallback counts the chunked bytes again.
+  std::array<std::uint64_t, kReplicationCauseNames.size()> replicated_byte_counts{};
   std::uint64_t completion_count = 0;
   std::uint64_t unavailable_count = 0;  // Operations that timed out.
   std::uint64_t discarded_append_count = 0;

@@ -40,6 +40,8 @@ std::vector<ServiceStatus::Metric> ServiceStatus::list_metrics() const {
        counters.redirection_count},
       {"cluster_committed_bytes_total", "Bytes committed with this server as the entry point",
        counters.committed_byte_count},
+      {"cluster_chunked_bytes_total", "The part of those that committed through chunks",
+       counters.chunked_byte_count},
       {"cluster_completions_total", "Uploads completed with this server as the entry point",
        counters.completion_count},
       {"cluster_unavailable_total", "Operations that timed out", counters.unavailable_count},

@@ -1,5 +1,7 @@
 #include "server/cluster/quorum/compared_read.h"
 
+#include "server/cluster/quorum/chunk_read.h"
+
 namespace haul::cluster {
 namespace {
 
@@ -107,6 +109,8 @@ class ComparedRead final : public Operation {
     if (object_failure_ && object_failure_->is_temporary()) {
       return is_reply_expected() ? void() : end_read(make_unexpected(*object_failure_));
     }
+    // The entry server of a version that commits through chunks has its only copy.
+    if (!copies.empty() && !has_asked_chunks_ && try_read_chunks()) return;
     if (copies.empty()) {
       finish();
       return read_from_replicas(context_, request_, ReadPurpose::kQuery, std::move(state_),
@@ -138,6 +142,18 @@ class ComparedRead final : public Operation {
     return_copy(shortest);
   }
 
+  bool try_read_chunks() {
+    auto handle_result = [&context = context_, id = get_id()](Expected<ReadResult> result) {
+      auto* operation = context.find_operation<ComparedRead>(id);
+      if (operation == nullptr) return;
+      if (result) return operation->end_read(std::move(result));
+      operation->is_reading_object_ = false;
+      operation->select_fallback();
+    };
+    return is_reading_object_ = has_asked_chunks_ =
+               cluster::try_read_chunks(context_, request_, state_, handle_result);
+  }
+
   void read_object(const storage::ExportRecord& object) {
     is_reading_object_ = true;
     auto handle_data = [&context = context_, id = get_id(), object](Expected<SharedBytes> data) {
@@ -165,6 +181,7 @@ class ComparedRead final : public Operation {
   std::vector<Source> sources_;
   UploadState state_;  // From the replies without data.
   bool is_reading_object_ = false;
+  bool has_asked_chunks_ = false;
   std::optional<Error> object_failure_;
 };
 

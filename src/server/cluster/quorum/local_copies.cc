@@ -15,6 +15,9 @@ std::uint64_t get_copy_or_object_size(const UploadRecord& record) {
   const UploadState& state = record.state;
   if (!state.is_live()) return 0;
   std::uint64_t size = record.copy.is_mismatched() ? 0 : record.copy.get_stored_size();
+  if (record.has_staged_bytes()) size = std::min(size, state.get_known_size());
+  if (const storage::ChunkSet* chunks = state.find_chunks())
+    size = std::max(size, chunks->get_size());
   for (const storage::ExportRecord& object : state.exports) {
     if (!state.is_covered(object.attempt)) size = std::max(size, object.size);
   }
@@ -219,11 +222,25 @@ const storage::ExportRecord* LocalCopies::find_archived_copy(const UploadState& 
              : nullptr;
 }
 
+Duration LocalCopies::get_remaining_copy_delay(const UploadRecord& record) const {
+  const catalog::ChunkArchive* archive = context_.find_chunk_archive();
+  if (archive == nullptr) return {};
+  const Duration age = storage::compute_age(record, context_.store.get_uptime());
+  return std::max(archive->get_limits().copy_delay - age, Duration());
+}
+
 bool LocalCopies::needs_repair(const UploadRecord& record) const {
   if (!record.state.is_live() || record.copy.is_verified()) return false;
   if (record.copy.is_damaged() || record.copy.is_mismatched()) return true;
   const std::uint64_t known_size = record.state.get_known_size();
   if (record.copy.get_intact_size() >= known_size) return false;
+  // A handoff may end the server that has the only copy.
+  if (const storage::ChunkSet* chunks = record.state.find_chunks();
+      chunks != nullptr && chunks->get_size() >= known_size && record.state.exports.empty() &&
+      get_remaining_copy_delay(record) > Duration() &&
+      !context_.placement->get_replicas(record.key.truck).is_gaining(context_.self)) {
+    return false;
+  }
   const storage::ExportRecord* object = find_archived_copy(record.state);
   // A complete version is exported from a copy, even if the object of a prefix has all its bytes.
   return object == nullptr || (object->is_partial && record.state.is_complete()) ||

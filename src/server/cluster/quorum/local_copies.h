@@ -57,6 +57,8 @@ class LocalCopies {
                                              upload::Ordinal ordinal) const;
   // The object that may stand in for this disk's bytes; null if there is none.
   [[nodiscard]] const storage::ExportRecord* find_archived_copy(const UploadState& state) const;
+  // How much longer staged bytes stay on one disk, and chunks stand in for the others' copies.
+  [[nodiscard]] Duration get_remaining_copy_delay(const storage::UploadRecord& record) const;
   [[nodiscard]] bool needs_repair(const storage::UploadRecord& record) const;
 
  private:

@@ -161,6 +161,9 @@ void QuorumCatalog::read_data(CatalogEntry entry, std::uint64_t offset,
   auto trim_data = [remaining_size = entry.committed_offset - offset, offset, key = entry.key,
                     read_state = entry.read_state, is_sealed = request.seal.has_value(),
                     callback = std::move(callback)](Expected<ReadResult> result) {
+    // Chunks are read whole.
+    if (result && result->range.data.size() > storage::kMaxReadSize)
+      result->range = {result->range.data.slice(0, storage::kMaxReadSize)};
     Expected<SharedBytes> data = result.map([](const ReadResult& read) { return read.range.data; });
     if (data && ((read_state && read_state->byte_count == offset &&
                   !extends_prefix(*read_state, *result)) ||

@@ -1,5 +1,7 @@
 #include "server/cluster/quorum/read_operation.h"
 
+#include "server/cluster/quorum/chunk_read.h"
+
 namespace haul::cluster {
 namespace {
 
@@ -246,7 +248,7 @@ class ReadOperation final : public Operation {
 
   void ask_archive() {
     const storage::ExportRecord* object = find_object();
-    if (object == nullptr) return;
+    if (object == nullptr) return ask_chunks();
     archive_.request_time = context_.now;
     if (context_.archive == nullptr) {
       archive_.failure = {ErrorCause::kUnavailable, "no export target is configured"};
@@ -263,12 +265,27 @@ class ReadOperation final : public Operation {
         }));
   }
 
+  void ask_chunks() {
+    const auto handle_range = [&context = context_, id = get_id()](Expected<ReadResult> result) {
+      auto* operation = context.find_operation<ReadOperation>(id);
+      if (operation == nullptr) return;
+      result ? operation->end_read(std::move(result))
+             : operation->handle_archive_data(make_unexpected(result.error()));
+    };
+    if (!try_read_chunks(context_, request_, state_, handle_range)) return;
+    archive_.request_time = context_.now;
+    archive_.is_awaited = has_asked_chunks_ = true;
+  }
+
   void handle_archive_data(Expected<SharedBytes> data) {
     if (data) {
       const storage::Attempt owner = state_.find_owner(object_.size);
       return end_read(ReadResult{{std::move(*data)}, std::move(object_), owner});
     }
     archive_.is_awaited = false;
+    // The chunks outlive the export by a moment, or for good if its object is lost meanwhile.
+    if (!data.error().is_temporary() && !has_asked_chunks_) ask_chunks();
+    if (archive_.is_awaited) return;
     archive_.failure = data.error();
     // Refused credentials say nothing about the object.
     if (purpose_ == ReadPurpose::kRepair && data.error().cause == ErrorCause::kPermissionDenied) {
@@ -333,6 +350,7 @@ class ReadOperation final : public Operation {
   Callback<ReadResult> callback_;
   TimePoint expiry_time_;
   bool is_confirming_loss_ = false;
+  bool has_asked_chunks_ = false;
   std::vector<Source> sources_;
   Source archive_;
   storage::ExportRecord object_;  // The one that the archive was asked for.

@@ -10,14 +10,20 @@ constexpr Duration kRepairRetryInterval = 500ms;
 }  // namespace
 
 bool WriteFollower::send_requests(Context& context, WriteStream& stream) {
-  if (phase_ == Phase::kUnopened) sent_offset_ = std::max(sent_offset_, stream.window.get_start());
+  const bool takes_bytes = role_ != WriteRole::kWitness && !stream.withholds_bytes;
+  if (phase_ == Phase::kUnopened && takes_bytes)
+    sent_offset_ = std::max(sent_offset_, stream.window.get_start());
   while (phase_ <= Phase::kOpen) {
-    const bool has_chunks = !is_paused_ && sent_offset_ >= stream.window.get_start() &&
+    const bool has_chunks = takes_bytes && !is_paused_ &&
+                            sent_offset_ >= stream.window.get_start() &&
                             sent_offset_ < stream.window.get_end();
     const bool has_window = has_chunks && context.has_send_window(server_, stream.channel);
-    const bool has_seal = stream.is_seal_dated && !has_sent_seal_;
+    const bool has_seal = stream.is_seal_dated && !stream.withholds_seal && !has_sent_seal_;
+    const bool has_record =
+        stream.chunk_record && sent_record_size_ != stream.chunk_record->hash_state.byte_count;
     const bool has_repair = repair_ && repair_->request_number == 0;
-    if (!has_window && !has_seal && !has_repair && phase_ != Phase::kUnopened) return !has_chunks;
+    if (!has_window && !has_seal && !has_repair && !has_record && phase_ != Phase::kUnopened)
+      return !has_chunks;
 
     WriteRequest request;
     std::size_t chunk_bytes = 0;
@@ -35,6 +41,11 @@ bool WriteFollower::send_requests(Context& context, WriteStream& stream) {
       phase_ = Phase::kOpening;
       opening_number_ = request_count_ + 1;
       request.opening = stream.opening;
+      request.opening->role = role_;
+    }
+    if (stream.chunk_record && has_record) {
+      request.chunk_record = stream.chunk_record;
+      sent_record_size_ = stream.chunk_record->hash_state.byte_count;
     }
     if (repair_ && has_repair) {
       repair_->request_number = request_count_ + 1;
@@ -60,9 +71,9 @@ void WriteFollower::send_request(Context& context, const WriteStream& stream, Wr
 void WriteFollower::end_subscription(Context& context, const WriteStream& stream,
                                      std::uint64_t committed_size) {
   if (std::exchange(phase_, Phase::kEnded) != Phase::kEnded) {
-    send_request(
-        context, stream,
-        {.repair_size = sent_offset_ < committed_size ? committed_size : 0, .is_last = true}, 0);
+    const bool lacks_bytes = role_ == WriteRole::kReplica && sent_offset_ < committed_size;
+    send_request(context, stream,
+                 {.repair_size = lacks_bytes ? committed_size : 0, .is_last = true}, 0);
   }
 }
 
@@ -72,6 +83,12 @@ void WriteFollower::restart_subscription() {
   chunk_end_ = 0;
   rewind_offset_.reset();
   repair_.reset();
+  sent_record_size_.reset();
+}
+
+void WriteFollower::change_role(WriteRole role) {
+  role_ = role;
+  restart_subscription();
 }
 
 void WriteFollower::request_repair(TimePoint now, std::uint64_t size, bool is_urgent) {
@@ -104,7 +121,7 @@ bool WriteFollower::handle_status(const WriteStatus& status) {
 }
 
 std::optional<std::uint64_t> WriteFollower::get_needed_offset(const AppendWindow& window) const {
-  if (phase_ > Phase::kOpen) return std::nullopt;
+  if (phase_ > Phase::kOpen || role_ == WriteRole::kWitness) return std::nullopt;
   if (sent_offset_ >= window.get_start()) return sent_offset_;
   return repair_ && repair_->size >= window.get_start() ? std::optional(repair_->size)
                                                         : std::nullopt;

@@ -16,13 +16,17 @@ struct WriteStream {
   std::optional<WriteSeal> seal;
   bool is_seal_dated = false;  // No replica receives `seal` before.
   bool needs_hash_state = true;
+  // These three are for commits through chunks. See StagedWrite.
+  bool withholds_bytes = false;
+  bool withholds_seal = false;
+  std::optional<ChunkRecord> chunk_record;
 };
 
 class WriteFollower {
  public:
   // `request_count` continues after a map change, so that earlier statuses stay recognizable.
-  WriteFollower(ServerId server, std::uint64_t request_count)
-      : server_(server), request_count_(request_count) {}
+  WriteFollower(ServerId server, std::uint64_t request_count, WriteRole role)
+      : server_(server), request_count_(request_count), role_(role) {}
 
   // Sends the opening, the chunks that the send window allows, the Seal and a requested repair.
   // Returns false if chunks remain for lack of window.
@@ -31,6 +35,7 @@ class WriteFollower {
   void end_subscription(Context& context, const WriteStream& stream, std::uint64_t committed_size);
   // The next status describes the replica afresh, and tells where to continue.
   void restart_subscription();
+  void change_role(WriteRole role);
   void request_repair(TimePoint now, std::uint64_t size, bool is_urgent);
   void resume_chunks() { is_paused_ = false; }
   // Returns false for a status that precedes the latest opening.
@@ -42,7 +47,8 @@ class WriteFollower {
   // The first byte that it will need from the window. Empty if it needs none.
   [[nodiscard]] std::optional<std::uint64_t> get_needed_offset(const AppendWindow& window) const;
   [[nodiscard]] bool is_behind(const AppendWindow& window) const {
-    return phase_ == Phase::kOpen && sent_offset_ < window.get_start();
+    return phase_ == Phase::kOpen && role_ != WriteRole::kWitness &&
+           sent_offset_ < window.get_start();
   }
   // It has failed to fetch what it was last asked to fetch urgently.
   [[nodiscard]] bool is_stalled() const { return is_stalled_; }
@@ -61,6 +67,8 @@ class WriteFollower {
 
   ServerId server_;
   std::uint64_t request_count_;
+  WriteRole role_;
+  std::optional<std::uint64_t> sent_record_size_;
   std::uint64_t opening_number_ = 0;
   Phase phase_ = Phase::kUnopened;
   std::uint64_t sent_offset_ = 0;

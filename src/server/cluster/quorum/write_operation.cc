@@ -49,7 +49,8 @@ WriteOperation::WriteOperation(Context& context, WriteResources& resources,
                           request.checks_order, request.recording_start_ns,
                           std::move(request.labels), request.priority > 0, request.id_origin},
               .window = AppendWindow(resources.retained_bytes)},
-      progress_time_(context.now) {}
+      progress_time_(context.now),
+      staging_support_(request.staging) {}
 
 void WriteOperation::append_data(const ingest::AppendRequest& request) {
   prefetch_object(*this);
@@ -81,13 +82,22 @@ void WriteOperation::date_seal() {
   stream_.is_seal_dated = true;
 }
 
-void WriteOperation::close_writer() { start_draining(); }
+// Staged bytes first get their chunk.
+void WriteOperation::close_writer() {
+  is_closed_ = true;
+  if (!staged_ || phase_ != Phase::kAppending) return start_draining();
+  stream_.flush_offset = stream_.window.get_end();
+  stream_.window.release_chunks(stream_.window.get_end());
+  report_releases();
+  mark_changed();
+}
 
 void WriteOperation::mark_changed() {
   if (!std::exchange(is_changed_, true)) resources_.changed_operations.push_back(get_id());
 }
 
 void WriteOperation::send_changes() {
+  if (staged_ || is_backfilling_) apply_statuses();
   is_changed_ = false;
   date_seal();
   for (WriteFollower& follower : followers_) {
@@ -99,7 +109,10 @@ void WriteOperation::send_changes() {
   if (phase_ == Phase::kDraining && stream_.window.get_start() == stream_.window.get_end()) {
     return end_operation();
   }
-  is_waiting() ? advance_timer(kRecoveryInterval) : stop_timer();
+  if (is_waiting() || (staged_ && staged_->awaits_archive()))
+    return advance_timer(kRecoveryInterval);
+  const TimePoint cut_time = staged_ ? staged_->get_next_cut_time() : kNever;
+  cut_time == kNever ? stop_timer() : advance_timer(cut_time - context_.now);
 }
 
 void WriteOperation::trim_window() {
@@ -127,9 +140,10 @@ void WriteOperation::send_requests() {
     request_count = std::max(request_count, follower.get_request_count());
   }
   followers_.clear();
+  select_commit_path();
   for (const ServerId server :
        context_.placement->get_replicas(stream_.opening.key.truck).servers) {
-    followers_.emplace_back(server, request_count);
+    followers_.emplace_back(server, request_count, select_role(server));
   }
   quorum_ = WriteQuorum(followers_.size());
   stream_.operation_id = get_id();
@@ -204,14 +218,19 @@ void WriteOperation::apply_statuses() {
     error = quorum_.find_refusal();
   }
   if (error) return fail_writer(std::move(*error), /*should_reopen=*/false);
+  if (staged_) return advance_staging();
   if (phase_ == Phase::kOpening) try_open();
   if (phase_ != Phase::kAppending) return;
+  if (is_backfilling_) advance_backfill();
   report_commit();
-  if (phase_ == Phase::kAppending && stream_.seal && quorum_.is_completed()) {
-    ++context_.counters.completion_count;
-    start_draining();
-    resources_.reply_sink({writer_id_, ingest::CompletedReply{stream_.seal->seal}});
-  }
+  if (phase_ == Phase::kAppending && quorum_.is_completed()) report_completion();
+}
+
+void WriteOperation::report_completion() {
+  if (!stream_.seal) return;
+  ++context_.counters.completion_count;
+  start_draining();
+  send_reply(ingest::CompletedReply{stream_.seal->seal});
 }
 
 void WriteOperation::try_open() {
@@ -223,7 +242,8 @@ void WriteOperation::try_open() {
        !has_enough_statuses(commit->held_size))) {
     return report_restore_progress(commit->held_size);
   }
-  report_open(required_size > 0 ? commit : nullptr);
+  const std::uint64_t size = required_size > 0 ? commit->held_size : 0;
+  report_open(size, size > 0 ? commit->hash_state : Sha256State{});
 }
 
 // Two replicas with a damaged or an old disk among them may lack a commit that the third one has.
@@ -272,13 +292,14 @@ bool WriteOperation::request_write_back(std::uint64_t size) {
          (candidate_count >= quorum_size && context_.now - progress_time_ < timeout);
 }
 
-// `commit` is null for a version that had no bytes when it was opened.
-void WriteOperation::report_open(const WriteStatus* commit) {
-  committed_offset_ = commit != nullptr ? commit->held_size : 0;
+// `resume_state` is beyond `committed_size` if this server has staged bytes.
+void WriteOperation::report_open(std::uint64_t committed_size,
+                                 const std::optional<Sha256State>& resume_state) {
+  committed_offset_ = counted_offset_ = committed_size;
   ingest::OpenedReply reply{
       .committed_offset = committed_offset_,
-      .resume_offset = committed_offset_,
-      .resume_state = committed_offset_ > 0 ? commit->hash_state : Sha256State{},
+      .resume_offset = resume_state ? resume_state->byte_count : committed_offset_,
+      .resume_state = resume_state,
       .seal = quorum_.get_highest(&WriteStatus::seal),
       .generation = quorum_.get_highest(&WriteStatus::removal_count) + 1,
       .outranking_epoch = quorum_.get_highest(&WriteStatus::outranking_epoch),
@@ -293,8 +314,8 @@ void WriteOperation::report_open(const WriteStatus* commit) {
   if (committed_offset_ < known_committed_offset_ && !may_restore_commit && !is_early) {
     context_.record_lost_commit(stream_.opening.key, known_committed_offset_, committed_offset_);
   }
-  if (AppendWindow& window = stream_.window; committed_offset_ > window.get_end()) {
-    window.restart_at(committed_offset_);
+  if (AppendWindow& window = stream_.window; reply.resume_offset > window.get_end()) {
+    window.restart_at(reply.resume_offset);
     if (reply.resume_state) window.add_hash_state(*reply.resume_state);
     is_superseded_ = !reply.resume_state;
   }
@@ -303,17 +324,25 @@ void WriteOperation::report_open(const WriteStatus* commit) {
   if (stream_.opening.id_origin == ingest::IdOrigin::kStored)
     stream_.opening.id_origin = ingest::IdOrigin::kOwn;
   progress_time_ = context_.now;
-  resources_.reply_sink({writer_id_, reply});
+  send_reply(reply);
+}
+
+void WriteOperation::raise_committed_offset(std::uint64_t offset) {
+  NodeCounters& counters = context_.counters;
+  if (replication_cause_ && offset > counted_offset_) {
+    counters.replicated_byte_counts[static_cast<std::size_t>(*replication_cause_)] +=
+        offset - std::exchange(counted_offset_, offset);
+  }
+  if (offset <= committed_offset_) return;
+  counters.committed_byte_count += offset - committed_offset_;
+  if (staged_) counters.chunked_byte_count += offset - committed_offset_;
+  committed_offset_ = offset;
+  progress_time_ = context_.now;
+  send_reply(ingest::CommittedReply{committed_offset_});
 }
 
 void WriteOperation::report_commit() {
-  if (const WriteStatus* commit = quorum_.find_commit();
-      commit != nullptr && commit->held_size > committed_offset_) {
-    context_.counters.committed_byte_count += commit->held_size - committed_offset_;
-    committed_offset_ = commit->held_size;
-    progress_time_ = context_.now;
-    resources_.reply_sink({writer_id_, ingest::CommittedReply{committed_offset_}});
-  }
+  if (const WriteStatus* commit = quorum_.find_commit()) raise_committed_offset(commit->held_size);
   AppendWindow& window = stream_.window;
   const std::optional<upload::Seal> seal =
       stream_.seal ? stream_.seal->seal : quorum_.get_highest(&WriteStatus::seal);
@@ -351,7 +380,7 @@ void WriteOperation::report_check_progress(std::size_t rank, std::uint64_t check
   }
   if (phase_ == Phase::kDraining || size <= previous_size) return;
   progress_time_ = std::max(progress_time_, context_.now - kRecoveryInterval);
-  resources_.reply_sink({writer_id_, ingest::CheckedReply{size}});
+  send_reply(ingest::CheckedReply{size});
 }
 
 // Only for bytes that no replica holds. The truck ignores sizes below the highest one, so a report
@@ -362,7 +391,7 @@ void WriteOperation::report_restore_progress(std::uint64_t restored_size) {
     return;
   }
   restored_size_ = restored_size;
-  resources_.reply_sink({writer_id_, ingest::CheckedReply{restored_size}});
+  send_reply(ingest::CheckedReply{restored_size});
 }
 
 void WriteOperation::handle_timeout() {
@@ -387,6 +416,8 @@ void WriteOperation::handle_timeout() {
   if (refusal && refusal->cause != ErrorCause::kLimitExceeded) {
     return fail_writer(*refusal, /*should_reopen=*/false);
   }
+  if (staged_ && stream_.window.get_end() > get_own_held_size())
+    resources_.chunk_admission.exclude_version(stream_.opening.key, ReplicationCause::kDisk);
   fail_writer(context_.make_unavailable_error(describe_followers()), /*should_reopen=*/true);
 }
 
@@ -410,9 +441,8 @@ bool WriteOperation::needs_new_epoch() const {
 void WriteOperation::request_new_epoch() {
   const bool checks_order = phase_ == Phase::kOpening && stream_.opening.checks_order;
   if (checks_order) {
-    resources_.reply_sink(
-        {writer_id_, ingest::OpenedReply{.resume_state = Sha256State{},
-                                         .outranking_epoch = upload::Ordinal::kMaxEpoch}});
+    send_reply(ingest::OpenedReply{.resume_state = Sha256State{},
+                                   .outranking_epoch = upload::Ordinal::kMaxEpoch});
   }
   fail_writer(
       {ErrorCause::kUnavailable,
@@ -443,7 +473,10 @@ void WriteOperation::recover_followers() {
 }
 
 bool WriteOperation::is_waiting() const {
-  return phase_ != Phase::kAppending || stream_.window.get_end() > committed_offset_ ||
+  if (staged_ && phase_ == Phase::kAppending)
+    return staged_->awaits_replicas() || stream_.window.get_end() > get_own_held_size();
+  return phase_ != Phase::kAppending || is_backfilling_ ||
+         stream_.window.get_end() > committed_offset_ ||
          (stream_.seal && stream_.window.get_end() >= stream_.seal->seal.size);
 }
 
@@ -476,13 +509,20 @@ std::string WriteOperation::describe_followers() const {
 void WriteOperation::fail_writer(Error error, bool should_reopen) {
   stream_.window.restart_at(stream_.window.get_end());
   start_draining();
-  resources_.reply_sink({writer_id_, ingest::FailedReply{std::move(error), should_reopen}});
+  send_reply(ingest::FailedReply{std::move(error), should_reopen});
+}
+
+void WriteOperation::send_reply(decltype(ingest::IngestReply::body) body) {
+  if (!is_closed_) resources_.reply_sink({writer_id_, std::move(body)});
 }
 
 void WriteOperation::start_draining() {
   HAUL_CHECK(phase_ != Phase::kDraining);
   phase_ = Phase::kDraining;
   progress_time_ = context_.now;
+  fallback_ticket_.reset();
+  is_backfilling_ = false;
+  if (stream_.withholds_bytes) stream_.window.restart_at(stream_.window.get_end());
   stream_.window.release_chunks(stream_.window.get_end());
   report_releases();
   mark_changed();

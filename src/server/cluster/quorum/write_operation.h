@@ -1,6 +1,8 @@
 // One writer at its entry server: sends its bytes to every replica and reports the commits.
 #pragma once
 
+#include "server/cluster/chunks/fallback_queue.h"
+#include "server/cluster/quorum/staged_write.h"
 #include "server/cluster/quorum/write_follower.h"
 #include "server/cluster/quorum/write_quorum.h"
 
@@ -15,6 +17,8 @@ struct WriteResources {
   std::vector<OperationId> changed_operations;  // Each awaits a call of send_changes().
   // Each awaits that call once the replica's channel has room. The oldest goes first.
   std::map<std::pair<ServerId, Channel>, absl::btree_set<OperationId>> blocked_operations;
+  ChunkAdmission chunk_admission;
+  FallbackQueue fallbacks;
 };
 
 // A replica that falls behind the window fetches the bytes from the others, so a slow one costs
@@ -23,6 +27,9 @@ struct WriteResources {
 //   kOpening --> kAppending    A quorum holds what earlier attempts may have committed, or cannot.
 //   either ----> kDraining     The attempt has completed or failed, or its session has closed it.
 //   kDraining -> end           Each replica that keeps up has been sent every byte.
+//
+// A large file may start as a StagedWrite, and then either completes as one or falls back to
+// replication. write_operation_staging.cc has that part.
 class WriteOperation final : public Operation {
  public:
   WriteOperation(Context& context, WriteResources& resources, ingest::WriterId writer_id,
@@ -49,7 +56,9 @@ class WriteOperation final : public Operation {
   [[nodiscard]] bool has_enough_statuses(std::uint64_t committed_size) const;
   // Returns false if no replica can still reach `size`.
   bool request_write_back(std::uint64_t size);
-  void report_open(const WriteStatus* commit);
+  void report_open(std::uint64_t committed_size, const std::optional<Sha256State>& resume_state);
+  void raise_committed_offset(std::uint64_t offset);
+  void report_completion();
   void report_commit();
   void report_check_progress(std::size_t rank, std::uint64_t checked_size);
   void report_restore_progress(std::uint64_t restored_size);
@@ -66,6 +75,20 @@ class WriteOperation final : public Operation {
   void start_draining();
   void report_releases();
   void end_operation();
+  // Not after the session has closed the writer.
+  void send_reply(decltype(ingest::IngestReply::body) body);
+
+  // After each change of the map.
+  void select_commit_path();
+  [[nodiscard]] WriteRole select_role(ServerId server) const;
+  void advance_staging();
+  // Returns true if the operation no longer stages.
+  bool try_fall_back();
+  void fall_back(ReplicationCause cause);
+  void advance_backfill();
+  // Tells the truck what only this server has, and releases it.
+  void report_staging(bool is_advancing);
+  [[nodiscard]] std::uint64_t get_own_held_size() const;
 
   WriteResources& resources_;
   const ingest::WriterId writer_id_;
@@ -80,6 +103,16 @@ class WriteOperation final : public Operation {
   bool is_changed_ = false;
   bool is_superseded_ = false;  // Other writers have supplied all bytes up to the Seal.
   TimePoint progress_time_;
+
+  const upload::StagingSupport staging_support_;
+  std::unique_ptr<StagedWrite> staged_;
+  std::optional<ReplicationCause> replication_cause_;  // Set once it replicates.
+  std::uint64_t counted_offset_ = 0;                   // In NodeCounters::replicated_byte_counts.
+  std::optional<FallbackQueue::Ticket> fallback_ticket_;
+  bool is_backfilling_ = false;  // After a fallback, until a second replica has the prefix.
+  bool is_closed_ = false;
+  std::uint64_t staged_offset_ = 0;
+  TimePoint staging_report_time_;
 };
 
 }  // namespace haul::cluster

@@ -22,6 +22,16 @@ const WriteStatus* WriteQuorum::find_commit() const {
   return best;
 }
 
+std::optional<std::uint64_t> WriteQuorum::find_chunk_commit() const {
+  std::optional<std::uint64_t> size;
+  visit_pairs([&](const WriteStatus& left, const WriteStatus& right) {
+    if (!left.chunk_state || !right.chunk_state) return;
+    size = std::max(size.value_or(0),
+                    std::min(left.chunk_state->byte_count, right.chunk_state->byte_count));
+  });
+  return size;
+}
+
 bool WriteQuorum::is_completed() const {
   bool is_committed = false;
   visit_pairs([&](const WriteStatus& left, const WriteStatus& right) {

@@ -34,6 +34,8 @@ class WriteQuorum {
 
   // The status whose held_size is the committed offset; null if no two count together.
   [[nodiscard]] const WriteStatus* find_commit() const;
+  // The size of the longest ChunkRecord that two replicas acknowledge together; empty if none.
+  [[nodiscard]] std::optional<std::uint64_t> find_chunk_commit() const;
   [[nodiscard]] bool is_completed() const;
   // Enough replicas have answered to include one that has any committed tombstone.
   [[nodiscard]] bool has_quorum() const {

@@ -120,6 +120,7 @@ void Audit::handle_page(const Expected<storage::ScanPage>& page) {
     if (is_replica(record.key)) {
       // The observer may have seen a later record than the page has.
       if (!needed_holders_.contains(record.key)) note_former_holders(record);
+      staging_timeout_.handle_record(record);
       if (copies_.needs_repair(record)) {
         repairs_.request_repair(record.key, RepairQueue::Priority::kAudit);
       }

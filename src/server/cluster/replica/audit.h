@@ -3,14 +3,19 @@
 #pragma once
 
 #include "server/cluster/replica/repair.h"
+#include "server/cluster/replica/staging_timeout.h"
 
 namespace haul::cluster {
 
 class Audit {
  public:
   Audit(Context& context, const CatchUpState& catch_up_state, const LocalCopies& copies,
-        RepairQueue& repairs)
-      : context_(context), catch_up_state_(catch_up_state), copies_(copies), repairs_(repairs) {}
+        RepairQueue& repairs, StagingTimeout& staging_timeout)
+      : context_(context),
+        catch_up_state_(catch_up_state),
+        copies_(copies),
+        repairs_(repairs),
+        staging_timeout_(staging_timeout) {}
 
   void handle_map_change();
   // The store's observer.
@@ -53,6 +58,7 @@ class Audit {
   const CatchUpState& catch_up_state_;
   const LocalCopies& copies_;
   RepairQueue& repairs_;
+  StagingTimeout& staging_timeout_;
   std::optional<Scan> scan_;
   bool is_scan_needed_ = true;
   bool has_failed_ = false;  // The last scan could not read the index.

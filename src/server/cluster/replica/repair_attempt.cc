@@ -34,6 +34,8 @@ std::uint64_t RepairAttempt::get_target_size() const {
 }
 
 void RepairAttempt::continue_step() {
+  if (record_.has_staged_bytes() && requested_size_ > record_.state.get_known_size())
+    return promote_staged_bytes();
   if (is_finished()) return end_step(Step{.is_finished = true});
   if (record_.copy.is_mismatched()) return drop_mismatched_copy();
   if (is_forked()) return handle_fork();
@@ -47,6 +49,13 @@ void RepairAttempt::continue_step() {
     return commit_data(0);
   }
   fetch_data();
+}
+
+void RepairAttempt::promote_staged_bytes() {
+  context_.store.merge_state(key_, record_.make_promotion(),
+                             context_.defer_callback([this](const Expected<UploadRecord>& record) {
+                               end_step(record.map([](const UploadRecord&) { return Step{}; }));
+                             }));
 }
 
 // An evicted prefix is fetched only if it can be extended. Otherwise it would be evicted again.
@@ -104,6 +113,7 @@ void RepairAttempt::fetch_data() {
         // kFirstReply follows the refusal of another content.
         if (is_disputed && !result->object)
           result->range.provenance = storage::Provenance::kDisputed;
+        omit_staged_bytes(result->range);
         const SharedBytes& data = result->range.data;
         if (!result->object || !result->object->is_partial) {
           compared_object_key_.clear();
@@ -121,6 +131,17 @@ void RepairAttempt::fetch_data() {
         commit_data(data.size());
       },
       selection);
+}
+
+// Bytes beyond the chunks would raise the known size, so that every replica copies the version.
+void RepairAttempt::omit_staged_bytes(storage::CopyRange& range) const {
+  const storage::ChunkSet* chunks = record_.state.find_chunks();
+  if (chunks == nullptr || !chunks->hash_state || chunks->get_size() != get_target_size() ||
+      offset_ + range.data.size() < chunks->get_size() || !record_.state.exports.empty()) {
+    return;
+  }
+  range.data = range.data.slice(0, chunks->get_size() - offset_);
+  range.end_digest = storage::to_prefix_digest(chunks->hash_state->compute_digest());
 }
 
 // The object of a prefix has no digest for each range and no Seal, so the store compares it with

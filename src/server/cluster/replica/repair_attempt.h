@@ -35,10 +35,12 @@ class RepairAttempt : public std::enable_shared_from_this<RepairAttempt> {
   [[nodiscard]] bool is_finished() const;
   [[nodiscard]] std::uint64_t get_target_size() const;
   void continue_step();
+  void promote_staged_bytes();
   void probe_sources();
   void open_writer();
   void handle_writer_event(const storage::WriterEvent& event);
   void fetch_data();
+  void omit_staged_bytes(storage::CopyRange& range) const;
   void append_object_prefix(const storage::ExportRecord& object, std::uint64_t offset);
   void handle_fork();
   void drop_mismatched_copy();

@@ -82,6 +82,21 @@ bool is_file(const VersionKey& key, const UploadState& attempt_state) {
   return attempt_state.modification_time_ns != 0 || has_derived_id(key, attempt_state);
 }
 
+// Any other bytes would need an adoption, or a replica's copy, to count for `attempt`.
+bool is_stageable(const UploadRecord& record, const storage::Attempt& attempt) {
+  const UploadState& state = record.state;
+  const auto is_foreign = [&](const auto& item) { return item.attempt != attempt; };
+  if (state.seal || !state.exports.empty() || state.latest_attempt > attempt ||
+      std::ranges::any_of(state.chunk_sets, is_foreign) ||
+      std::ranges::any_of(state.synced_prefixes, is_foreign)) {
+    return false;
+  }
+  return state.get_known_size() ==
+             (state.chunk_sets.empty() ? 0 : state.chunk_sets[0].get_size()) &&
+         !record.copy.is_damaged() &&
+         (record.copy.is_absent() || record.find_copy_owner() == attempt);
+}
+
 bool would_drop_event(const UploadState& state, const storage::Attempt& attempt) {
   return state.completions.size() == storage::kMaxCompletionCount &&
          !state.completions.front().is_notified && state.find_completion(attempt) == nullptr;
@@ -117,7 +132,7 @@ ReplicaWriter::ReplicaWriter(Services& services, ServerId entry_server, Operatio
       id_origin_(opening.id_origin),
       purpose_(opening.is_urgent ? storage::WriterPurpose::kUrgentUpload
                                  : storage::WriterPurpose::kUpload),
-
+      role_(opening.role),
       record_{opening.key} {
   attempt_state_.is_start_estimated =
       attempt_state_.recording_start_ns != opening.recording_start_ns;
@@ -246,6 +261,7 @@ void ReplicaWriter::find_outranking_epoch() {
 }
 
 void ReplicaWriter::handle_request(WriteRequest request) {
+  if (request.opening) role_ = request.opening->role;
   if (!is_loaded_) return early_requests_.push_back(std::move(request));
   if (request.opening) {
     status_.refusal.reset();
@@ -258,6 +274,8 @@ void ReplicaWriter::handle_request(WriteRequest request) {
 }
 
 void ReplicaWriter::apply_request(WriteRequest& request) {
+  if (writer_) writer_->set_staging(role_ == WriteRole::kStager);
+  if (request.chunk_record) store_chunk_record(*request.chunk_record);
   status_.request_number = request.request_number;
   status_.sent_offset = request.sent_offset;
   needs_hash_state_ = request.needs_hash_state;
@@ -277,6 +295,19 @@ void ReplicaWriter::apply_request(WriteRequest& request) {
   if (request.seal && !seal_) seal_ = request.seal;
 }
 
+void ReplicaWriter::store_chunk_record(const ChunkRecord& record) {
+  const storage::Attempt& attempt = attempt_state_.latest_attempt;
+  if (record_.state.is_stopped(attempt) || !is_stageable(record_, attempt)) return;
+  UploadState state = attempt_state_;
+  state.chunk_sets = {{attempt, record.hash_state}};
+  state.last_append = {attempt, record.hash_state.byte_count, record.unix_seconds};
+  if (state.last_append.size == 0) state.last_append = {};
+  context_.store.merge_state(get_key(), std::move(state),
+                             bind_callback([this](const Expected<UploadRecord>& merged) {
+                               if (!merged) refuse_writes(merged.error());
+                             }));
+}
+
 // Bytes that are held go to the store too, which advances the base state over them.
 void ReplicaWriter::append_chunk(std::uint64_t offset, SharedBytes chunk,
                                  const std::optional<Sha256State>& base_state) {
@@ -285,7 +316,10 @@ void ReplicaWriter::append_chunk(std::uint64_t offset, SharedBytes chunk,
   if (has_all_bytes && offset + chunk.size() <= accepted_size) return;
   const bool is_full = services_.buffered_bytes >= context_.config.max_replica_buffered_bytes;
   context_.counters.discarded_append_count += is_full ? 1 : 0;
+  // Until the truck has compared its file with the chunks, its bytes may be of another content.
+  const storage::ChunkSet* chunks = needs_hash_state_ ? record_.state.find_chunks() : nullptr;
   if (is_full || offset > accepted_size || status_.refusal ||
+      (chunks != nullptr && chunks->get_size() > accepted_size) ||
       record_.state.is_stopped(attempt_state_.latest_attempt)) {
     return mark_changed();
   }
@@ -299,6 +333,7 @@ void ReplicaWriter::append_chunk(std::uint64_t offset, SharedBytes chunk,
 }
 
 void ReplicaWriter::open_copy_writer() {
+  if (role_ == WriteRole::kWitness) return;
   is_writer_opening_ = true;
   auto handle_event = [&services = services_, writer = weak_from_this(),
                        number = ++writer_number_](storage::WriterEvent event) {
@@ -313,6 +348,7 @@ void ReplicaWriter::open_copy_writer() {
   };
   writer_ =
       context_.store.open_writer(get_key(), attempt_state_, std::move(handle_event), purpose_);
+  writer_->set_staging(role_ == WriteRole::kStager);
 }
 
 void ReplicaWriter::handle_writer_event(const storage::WriterEvent& event) {
@@ -353,20 +389,31 @@ void ReplicaWriter::advance_attempt() {
   if (record_.state.is_stopped(attempt_state_.latest_attempt)) return;
   if (contradicts_exported_seal(record_)) drop_mismatched_copy();
   if (needs_adoption()) return adopt_copy();
-  if (object_check_ == Step::kIdle && may_use_object(record_)) check_object();
+  if (object_check_ == Step::kIdle && role_ == WriteRole::kReplica && may_use_object(record_))
+    check_object();
   if (object_check_ == Step::kRunning) return;
   if (repair_size_ > 0) start_repair();
   // The writer's admission is the quota check of an empty file.
   if (seal_ && sealing_ == Step::kIdle && !contradicts_exported_seal(record_) &&
-      get_accepted_size() >= seal_->seal.size &&
+      has_sealed_bytes(seal_->seal) &&
       (seal_->seal.size > 0 || (!is_writer_opening_ && !status_.refusal))) {
     seal_version();
   }
 }
 
+// A witness has them in the chunks, which its entry server has listed before it sent the Seal.
+bool ReplicaWriter::has_sealed_bytes(const upload::Seal& seal) const {
+  if (role_ != WriteRole::kWitness) return get_accepted_size() >= seal.size;
+  const storage::ChunkSet* chunks = record_.state.find_chunks();
+  return chunks != nullptr && chunks->attempt == attempt_state_.latest_attempt &&
+         chunks->matches_seal(seal);
+}
+
+// An adoption also promotes staged bytes.
 bool ReplicaWriter::needs_adoption() const {
-  return record_.copy.get_stored_size() > 0 &&
-         record_.find_copy_owner() < attempt_state_.latest_attempt &&
+  const std::uint64_t size = record_.copy.get_stored_size();
+  return role_ == WriteRole::kReplica && size > 0 &&
+         record_.state.find_owner(size) < attempt_state_.latest_attempt &&
          !record_.state.is_stopped(attempt_state_.latest_attempt);
 }
 
@@ -474,7 +521,7 @@ void ReplicaWriter::seal_version() {
     if (!record && record.error().cause != ErrorCause::kCancelled) refuse_writes(record.error());
     mark_changed();
   });
-  if (object_check_ == Step::kSucceeded) {
+  if (object_check_ == Step::kSucceeded || role_ == WriteRole::kWitness) {
     context_.store.merge_state(get_key(), std::move(state), std::move(handle_result));
   } else {
     context_.store.seal_copy(get_key(), std::move(state), std::move(handle_result));
@@ -498,7 +545,7 @@ std::uint64_t ReplicaWriter::get_accepted_size() const {
 void ReplicaWriter::describe_prefix(WriteStatus& status) const {
   const UploadState& state = record_.state;
   if (state.latest_attempt < attempt_state_.latest_attempt || record_.copy.is_mismatched() ||
-      needs_adoption())
+      needs_adoption() || role_ == WriteRole::kWitness)
     return;
   if (state.seal && (record_.copy.is_verified() || object_check_ == Step::kSucceeded)) {
     status.held_size = state.seal->size;
@@ -507,7 +554,15 @@ void ReplicaWriter::describe_prefix(WriteStatus& status) const {
              hash_state && hash_state->byte_count > 0) {
     status.held_size = hash_state->byte_count;
     status.prefix_digest = storage::to_prefix_digest(hash_state->compute_digest());
-    if (needs_hash_state_) status.hash_state = hash_state;
+    if (needs_hash_state_ || role_ == WriteRole::kStager) status.hash_state = hash_state;
+  }
+}
+
+void ReplicaWriter::describe_chunks(WriteStatus& status) const {
+  status.is_stageable = is_loaded_ && is_stageable(record_, attempt_state_.latest_attempt);
+  if (status.is_stageable && status.phase == AttemptPhase::kOpen &&
+      !record_.state.chunk_sets.empty()) {
+    status.chunk_state = record_.state.chunk_sets[0].hash_state.value_or(Sha256State());
   }
 }
 
@@ -541,6 +596,7 @@ bool ReplicaWriter::send_status() {
   if (!seal_ || record_.state.seal != seal_->seal) status.seal = record_.state.seal;
   status.removal_count = record_.state.removal_count;
   describe_prefix(status);
+  if (role_ != WriteRole::kReplica) describe_chunks(status);
   const bool is_last = status.phase != AttemptPhase::kOpen || !is_loaded_;
   context_.send_message(entry_server_, operation_id_, std::move(status));
   return is_last;

@@ -66,11 +66,14 @@ class ReplicaWriter : public std::enable_shared_from_this<ReplicaWriter> {
   void check_object();
   void start_repair();
   void seal_version();
+  void store_chunk_record(const ChunkRecord& record);
   void mark_changed();
   // An earlier attempt owns the stored bytes, so a removal of that one would free them.
   [[nodiscard]] bool needs_adoption() const;
   [[nodiscard]] std::uint64_t get_accepted_size() const;
+  [[nodiscard]] bool has_sealed_bytes(const upload::Seal& seal) const;
   void describe_prefix(WriteStatus& status) const;
+  void describe_chunks(WriteStatus& status) const;
 
   Services& services_;
   Context& context_;
@@ -81,6 +84,7 @@ class ReplicaWriter : public std::enable_shared_from_this<ReplicaWriter> {
   const bool checks_order_;
   const ingest::IdOrigin id_origin_;
   const storage::WriterPurpose purpose_;
+  WriteRole role_;
 
   Step catalog_check_ = Step::kIdle;
 

@@ -9,6 +9,7 @@
 
 #include "base/bytes.h"
 #include "base/time.h"
+#include "server/catalog/chunk_archive.h"
 
 namespace haul::exporter {
 
@@ -90,6 +91,13 @@ struct ExportConfig {
   // point or a tmpfs would then take the only copy. Turn it on for durable storage that the mount
   // table does not show as such, like a FUSE mount's subdirectory; see journal/export.md.
   bool trust_directory = false;
+  // Commits large files through chunk objects in the archive, in place of three disk copies. That
+  // saves about 95% of the traffic between zones and two thirds of the disk writes. Off because
+  // commits are up to 30 s apart, so a server's crash costs more cellular bytes, and because a
+  // wiped disk and one lost chunk together lose bytes. Turn it on where traffic between zones is
+  // billed and the archive is as durable as S3; see journal/archive-commits.md.
+  bool commit_through_archive = false;
+  catalog::ChunkLimits chunk_limits;
   Duration partial_idle_time = 7 * 24h;
   // Multipart uploads at once. All transfers share `concurrency * part_bytes` of memory.
   std::uint64_t concurrency = 8;

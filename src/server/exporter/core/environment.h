@@ -13,6 +13,8 @@ struct ExportStatistics {
   std::uint64_t exported_object_count = 0;
   std::uint64_t exported_byte_count = 0;
   std::uint64_t evicted_upload_count = 0;
+  std::uint64_t written_chunk_count = 0;
+  std::uint64_t deleted_chunk_count = 0;
   std::uint64_t export_failure_count = 0;
   std::uint64_t webhook_event_count = 0;
   std::uint64_t webhook_failure_count = 0;
@@ -26,6 +28,7 @@ struct ExportStatistics {
   std::uint64_t unexported_age_seconds = 0;
   std::uint64_t undelivered_age_seconds = 0;
 
+  bool accepts_chunks = false;
   bool is_rebuilding = false;  // Uploads may still be missing from the index.
   std::string export_failure;  // The last error; empty once nothing waits for a retry.
   std::string webhook_failure;

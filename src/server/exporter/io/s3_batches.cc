@@ -8,6 +8,7 @@
 #include <set>
 #include <sstream>
 
+#include "server/exporter/chunks/chunk_format.h"
 #include "server/exporter/core/keys.h"
 #include "server/exporter/io/s3_deletion.h"
 #include "server/exporter/io/s3_versions.h"
@@ -52,7 +53,9 @@ std::string compute_content_md5(Bytes content) {
 
 template <typename Value>
 void RequestBatcher<Value>::add_request(KeyRequest<Value> request) {
-  if (single_count_ >= kMaxSingleCount || !waiting_requests_.empty()) {
+  // The chunks of a version arrive together, and each would cost a listing of its own.
+  if (request.key.starts_with(kChunkDirectory) || single_count_ >= kMaxSingleCount ||
+      !waiting_requests_.empty()) {
     waiting_requests_.push_back(std::move(request));
     return schedule_batch();
   }

@@ -4,6 +4,7 @@
 
 #include "base/tagged_codec.h"
 #include "server/exporter/work/checkpoint_pass.h"
+#include "server/exporter/work/chunk_verification.h"
 
 namespace haul::exporter {
 namespace {
@@ -102,8 +103,10 @@ void ArchiveVerification::handle_page(Expected<CatalogPage> page) {
   page_ = Page{.next = page->page.next};
   std::vector<Check>& checks = page_->waiting_checks;
   for (storage::UploadRecord& record : page->page.records) {
-    if (!is_in_archive(record.state) || !context_.coordinator.get_replica_rank(record.key.truck))
-      continue;
+    if (!context_.coordinator.get_replica_rank(record.key.truck)) continue;
+    if (!pass_.is_in_catalog && needs_chunk_verification(record.state))
+      checks.emplace_back(std::bind_front(verify_chunks, std::ref(context_), record.key));
+    if (!is_in_archive(record.state)) continue;
     checks.emplace_back(std::bind_front(
         verify_record, std::ref(context_), std::ref(parts_.manifests), std::ref(manifest_checker_),
         record.key, pass_.is_in_catalog ? std::optional(std::move(record.state)) : std::nullopt));

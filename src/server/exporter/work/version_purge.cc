@@ -5,6 +5,7 @@
 #include "server/exporter/core/operation.h"
 #include "server/exporter/core/version_rules.h"
 #include "server/exporter/identity/archive_owner.h"
+#include "server/exporter/work/chunk_deletion.h"
 
 namespace haul::exporter {
 namespace {
@@ -48,6 +49,9 @@ class VersionPurge final : public Operation<std::vector<std::string>> {
     if (const Expected<> writable = context_.archive.check_writable(); !writable) {
       return finish(make_unexpected(writable.error()));
     }
+    if (has_deletable_chunks(get_state()) && !std::exchange(are_chunks_deleted_, true))
+      return delete_chunks(context_, committed_.version,
+                           bind_success_step([this] { inspect_archive(); }));
     if (!get_state().is_removed()) return write_manifest();
     unlisted_prefixes_ = list_partial_prefixes(layout_, committed_.version);
     if (!layout_.is_owner || !has_migrated_attempt(get_state())) return list_partial_keys("");
@@ -226,6 +230,7 @@ class VersionPurge final : public Operation<std::vector<std::string>> {
   DeletionPlan plan_;
   storage::UploadState changes_;
   std::vector<std::string> kept_keys_;
+  bool are_chunks_deleted_ = false;
   bool is_copy_sought_ = false;
   bool is_manifest_deferred_ = false;
   std::optional<Error> failure_;

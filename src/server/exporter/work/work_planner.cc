@@ -2,6 +2,7 @@
 
 #include "server/exporter/core/operation.h"
 #include "server/exporter/core/version_rules.h"
+#include "server/exporter/work/chunk_deletion.h"
 #include "server/exporter/work/event_delivery.h"
 #include "server/exporter/work/object_check.h"
 #include "server/exporter/work/version_export.h"
@@ -70,6 +71,8 @@ std::optional<Work> WorkPlanner::find_export_work(const storage::UploadRecord& r
     write_end_times_.set_value(hash_key(record.key), start_time_);
   }
   std::optional<Work> work = plan_export(record);
+  if (!work && has_deletable_chunks(record.state))
+    work = add_replica_delay({}, record.key.truck, 0);
   if (!work) work = plan_delete_check(record);
   const bool has_events =
       context_.event_sender != nullptr &&
@@ -133,7 +136,12 @@ std::optional<Work> WorkPlanner::plan_export(const storage::UploadRecord& record
     if (state.is_complete()) {
       work.start_unix_seconds = get_completion_seconds(record, state.completions.back());
     }
-    return add_replica_delay(work, truck, must_write ? size : 0);
+    work = add_replica_delay(work, truck, must_write ? size : 0);
+    // No other replica has a copy.
+    if (state.is_complete() && record.staging_attempt.is_set() && state.find_chunks() != nullptr &&
+        state.find_chunks()->get_size() == size)
+      work.delay = {};
+    return work;
   }
   // The scrub requeues skipped evictions only if it has run while the target was not external.
   // Until it can, the queue is paused and keeps them.
@@ -147,6 +155,8 @@ std::optional<Work> WorkPlanner::plan_export(const storage::UploadRecord& record
 }
 
 void WorkPlanner::run_export_work(const storage::UploadRecord& record, Callback<> callback) {
+  if (has_deletable_chunks(record.state) && !plan_export(record))
+    return sweep_chunks(context_, record.key, std::move(callback));
   if (const storage::ExportRecord* object = record.state.find_object_with_pending_delete();
       object != nullptr && !plan_export(record)) {
     return check_recorded_object(
