@@ -143,11 +143,13 @@ def test_loses_and_duplicates_nothing_when_killed_repeatedly(testbed, damaged_fi
 def test_file_keeps_its_completion_when_the_agent_dies_during_its_removal(testbed):
     agent = Agent(open_route(testbed))
     for system_call in ("renameat,renameat2", "unlinkat"):
-        agent.add_file(system_call, 1000)
+        # In the spool's root, the filter would also match the quarantine's own removal.
+        name = f"logs/{system_call}"
+        agent.add_file(name, 1000)
         agent.start(wrapper=[*inject_fault(system_call, "signal=KILL"),
-                             "--trace-path", agent.spool / QUARANTINE]).wait()
+                             "--trace-path", agent.spool / "logs" / QUARANTINE]).wait()
         versions = agent.list_versions()
-        assert versions[-1]["name"] == system_call and agent.list_files()
+        assert versions[-1]["name"] == name and agent.list_files()
         assert agent.start("--once").wait() == 0, agent.process.describe()
         assert agent.list_versions() == versions and not agent.list_files()
 
