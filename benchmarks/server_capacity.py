@@ -44,6 +44,11 @@ def select_fields(load: Process, *names: str) -> Event:
     return {name: summary.get(name) for name in names}
 
 
+def select_save_times(load: Process) -> Event:
+    summary = load.wait_for_event("summary")
+    return {name: summary[name] for name in summary if name.endswith("_s") and "_saved_" in name}
+
+
 def check_loads(loads: list[Process]) -> None:
     for load in loads:
         if load.wait(300) != 0 or load.wait_for_event("summary")["failed_file_count"] > 0:
@@ -89,14 +94,13 @@ def measure_production(bench: Bench) -> Event:
     if bench.options.probe_rate:
         loads.append(bench.start_load(
             "--connections", 20, "--trucks", 20, "--truck-prefix", "probe-", "--file-size", 100_000,
-            "--duration", bench.get_load_duration(), prefix="10.79.0.0/16", thread_count=1,
+            "--start-at", time.time() + bench.options.warm_up - 2,  # After the trucks' slow start.
+            "--duration", bench.options.seconds + 4, prefix="10.79.0.0/16", thread_count=1,
             file_rate=bench.options.probe_rate))
     result = describe_throughput(*bench.measure_interval(loads, "committed_bytes"))
     check_loads(loads)
     if bench.options.probe_rate:
-        summary = loads[-1].wait_for_event("summary")
-        result["probe"] = {name: summary[name] for name in summary if name.endswith("_s")
-                           and "_saved_" in name}
+        result["probe"] = select_save_times(loads[-1])
     return offered | result
 
 
@@ -215,14 +219,16 @@ def measure_reconnect(bench: Bench) -> Event:
 
 
 def measure_small_files(bench: Bench) -> Event:
+    options = bench.options
     bench.start_haul_server()
     load = bench.start_load(
-        "--connections", bench.options.connections, "--busy-connections", bench.options.connections,
-        "--trucks", bench.options.connections, "--file-size", bench.options.file_size,
-        "--duration", bench.get_load_duration())
+        "--connections", options.connections, "--trucks", options.connections,
+        "--busy-connections", 0 if options.file_rate else options.connections,
+        "--file-size", options.file_size, "--duration", bench.get_load_duration(),
+        file_rate=options.file_rate)
     rate, efficiency, cpu = bench.measure_interval([load], "saved_file_count")
     check_loads([load])
-    return {"files_per_s": rate, "files_per_cpu_s": efficiency, **cpu}
+    return {"files_per_s": rate, "files_per_cpu_s": efficiency, **select_save_times(load), **cpu}
 
 
 def measure_overload(bench: Bench) -> Event:
@@ -281,6 +287,8 @@ def parse_arguments() -> argparse.Namespace:
     parser.add_argument("--probe-rate", type=float, default=0,
                         help="production: further files of 100 kB a second, whose time is reported")
     parser.add_argument("--file-size", type=int, default=100_000, help="small-files: in bytes")
+    parser.add_argument("--file-rate", type=float, default=0,
+                        help="small-files: files a second (default: as many as are saved)")
     parser.add_argument("--moderation-us", type=int, default=0,
                         help="the interval of emulated interrupt moderation (default: none)")
     parser.add_argument("--load-threads", type=int, default=4)
@@ -288,14 +296,15 @@ def parse_arguments() -> argparse.Namespace:
     parser.add_argument("--capabilities", default=read_packaged_capabilities(),
                         help="of the servers (default: %(default)s, as packaged)")
     parser.add_argument("--network", choices=("packet", "udp"), default="packet")
-    parser.add_argument("--replicated", action="store_true", help="run a cluster of three servers")
+    parser.add_argument("--replicated", action="store_true", help="run a cluster")
+    parser.add_argument("--servers", type=int, default=3, help="of the cluster")
     parser.add_argument("--rtt-ms", type=int, help="default: 55 for production, and else 0")
     parser.add_argument("--memory-mib", type=int, default=256, help="the limit under overload")
     parser.add_argument("--directory", type=Path, help="where the data goes; not tmpfs")
     parser.add_argument("--profile", type=Path, help="write perf data of the server's cores here")
     options = parser.parse_args()
     options.replicated |= options.scenario == "production"
-    options.cores = options.cores or (3 if options.replicated else 1)
+    options.cores = options.cores or (options.servers if options.replicated else 1)
     if options.rtt_ms is None:
         options.rtt_ms = 55 if options.scenario == "production" else 0
     for peer in PEER_SCENARIOS.keys() & options.systems.split(","):

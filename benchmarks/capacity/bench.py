@@ -19,13 +19,13 @@ from harness.testbed import REPOSITORY_ROOT, Testbed, get_default_binary
 
 SERVER_HOST = "10.2.0.2"
 TRUCK_PREFIX = "10.64.0.0/12"
-SERVER_PORTS = (4450, 4460, 4470)
-SERVER_ADDRESS = f"{SERVER_HOST}:{SERVER_PORTS[0]}"
+FIRST_SERVER_PORT = 4450
+SERVER_ADDRESS = f"{SERVER_HOST}:{FIRST_SERVER_PORT}"
 TICKS_PER_SECOND = os.sysconf("SC_CLK_TCK")
 MODERATED_QUEUE_COUNT = min(8, os.cpu_count() or 1)
 SERVICE_PATH = REPOSITORY_ROOT / "packaging/systemd/haul-server.service.in"
 OVERLOAD_METRICS = (r"handshakes_total|repaired_bytes|discarded|_drop|for_memory|received_\w*bytes"
-                    r"|cluster_(?:sent|committed)_bytes|exported_bytes_total")
+                    r"|cluster_(?:sent|committed)_bytes|exported_bytes_total|sent_frames|batches")
 KERNEL_SUBFLOW_ADDRESSES = ("10.2.0.11", "10.2.0.12")
 
 
@@ -45,7 +45,8 @@ class Bench:
     def __init__(self, testbed: Testbed, options: argparse.Namespace) -> None:
         self.testbed = testbed
         self.options = options
-        self.ports = SERVER_PORTS if options.replicated else SERVER_PORTS[:1]
+        self.ports = [FIRST_SERVER_PORT + 10 * index
+                      for index in range(options.servers if options.replicated else 1)]
         processors = sorted(os.sched_getaffinity(0))
         self.server_cpus = processors[options.first_cpu or -options.cores:][:options.cores]
         self.client_cpus = [cpu for cpu in processors if cpu < self.server_cpus[0]] or processors
@@ -101,7 +102,7 @@ class Bench:
         return process
 
     def start_haul_server(self, *arguments: object) -> None:
-        """With --replicated, three servers divide the processors, which then pay for all copies."""
+        """With --replicated, the servers divide the processors, which then pay for all copies."""
         options = self.options
         members = [{"name": f"server-{index + 1}", "listen": f"{SERVER_HOST}:{port}",
                     "peer": f"127.0.0.1:{port + 2}"} for index, port in enumerate(self.ports)]
@@ -242,8 +243,10 @@ class Bench:
             profiler.wait()
             counts = classify_samples(options.profile, {server.pid for server in self.servers})
             cpu["sampled_cores"] = counts.total() / SAMPLE_HZ / options.seconds
-            cpu["sampled_percent"] = {name: round(100 * count / counts.total(), 1)
-                                      for name, count in counts.most_common()}
+            cpu["sampled_percent"] = {}
+            for (thread_kind, name), count in counts.most_common():
+                if percent := round(100 * count / counts.total(), 1):
+                    cpu["sampled_percent"].setdefault(thread_kind, {})[name] = percent
         return rate, rate / cpu["busy_cores"], cpu
 
     def get_file_size(self) -> int:

@@ -10,7 +10,7 @@ from pathlib import Path
 import botocore.exceptions
 
 from capacity import minio_sender
-from capacity.bench import SERVER_HOST, SERVER_PORTS, Bench
+from capacity.bench import SERVER_HOST, Bench
 from harness.export_targets import (BUCKET, MINIO_ENVIRONMENT, create_s3_client, find_minio,
                                     write_certificate)
 from harness.namespaces import enter_namespace
@@ -33,11 +33,11 @@ def start_servers(bench: Bench) -> Path:
     write_certificate(certificate_path, SERVER_HOST)
     (directory / "CAs/public.crt").write_bytes(certificate_path.read_bytes())
     drives = [f"https://{SERVER_HOST}:{port}{bench.testbed.make_path('drive')}"
-              for port in SERVER_PORTS]
+              for port in bench.ports]
     # MINIO_CI_CD allows drives that share the root file system.
     environment = MINIO_ENVIRONMENT | {"HOME": bench.testbed.directory, "MINIO_CI_CD": 1,
                                        "MINIO_API_REQUESTS_MAX": 10_000}
-    for port in SERVER_PORTS:
+    for port in bench.ports:
         bench.start_on(True, "minio", "env", "-i",
                        *(f"{name}={value}" for name, value in environment.items()),
                        find_minio(), "server", "--quiet", "--address", f"{SERVER_HOST}:{port}",
@@ -51,7 +51,7 @@ def measure_minio(bench: Bench, trucks: Sequence[tuple[int, int]]) -> tuple[floa
     MinIO confirms only whole files, so the rate is that of the TCP payload on the link.
     """
     certificate_path = start_servers(bench)
-    client = create_s3_client(f"https://{SERVER_HOST}:{SERVER_PORTS[0]}", certificate_path)
+    client = create_s3_client(f"https://{SERVER_HOST}:{bench.ports[0]}", certificate_path)
 
     def create_bucket() -> bool | None:
         try:
@@ -63,7 +63,7 @@ def measure_minio(bench: Bench, trucks: Sequence[tuple[int, int]]) -> tuple[floa
     with enter_namespace(bench.client):
         wait_until(create_bucket, "MinIO's bucket")
         client.put_bucket_policy(Bucket=BUCKET, Policy=json.dumps(ANONYMOUS_WRITE_POLICY))
-    rows = [[SERVER_PORTS[index // SENDER_COUNT % len(SERVER_PORTS)], f"/{BUCKET}/truck-{index}",
+    rows = [[bench.ports[index // SENDER_COUNT % len(bench.ports)], f"/{BUCKET}/truck-{index}",
              *truck] for index, truck in enumerate(trucks)]
     senders = [bench.start_on(False, "sender", sys.executable, minio_sender.__file__,
                               certificate_path, SERVER_HOST, json.dumps(rows[index::SENDER_COUNT]))
