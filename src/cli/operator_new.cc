@@ -11,6 +11,6 @@ void* operator new(std::size_t size) {
 }
 
 void operator delete(void* object) noexcept { haul::runtime::free_object(object); }
-void operator delete(void* object, std::size_t /*size*/) noexcept {
-  haul::runtime::free_object(object);
+void operator delete(void* object, std::size_t size) noexcept {
+  haul::runtime::free_object(object, size);
 }

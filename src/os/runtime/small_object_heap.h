@@ -16,5 +16,7 @@ Expected<> start_small_object_heap();
 void* allocate_object(std::size_t size);
 // `object` is null or from allocate_object().
 void free_object(void* object);
+// Faster. `size` is the one that was passed to allocate_object().
+void free_object(void* object, std::size_t size);
 
 }  // namespace haul::runtime
