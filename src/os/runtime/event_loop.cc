@@ -19,6 +19,8 @@ constexpr std::uint64_t kWakeupKey = 0;  // No watch has generation 0.
 // The default slack of 50 us is a large part of a pacing interval.
 constexpr unsigned long kTimerSlackNanoseconds = 10'000;
 constexpr Duration kHugePageAdviceInterval = 100ms;
+// A small file takes about ten turns of a server's ingest thread.
+constexpr int kTurnBurstCount = 32;
 
 std::atomic<Duration> min_turn_interval;
 
@@ -200,11 +202,15 @@ TimePoint EventLoop::find_next_deadline() const {
 }
 
 // A post or a packet during this sleep wakes nothing.
-void EventLoop::delay_turn(TimePoint deadline) const {
+void EventLoop::delay_turn(TimePoint deadline) {
   const Duration interval =
       turn_interval_factor_ * min_turn_interval.load(std::memory_order_relaxed);
   if (interval == 0ns || deadline <= now_ || has_descriptor_backlog_) return;
-  const Duration turn_duration = read_clock() - now_;
+  const TimePoint time = read_clock();
+  turn_budget_time_ = std::max(turn_budget_time_, time - kTurnBurstCount * interval);
+  turn_budget_time_ = std::min(turn_budget_time_ + interval, time + interval);
+  if (turn_budget_time_ <= time) return;
+  const Duration turn_duration = time - now_;
   // A long turn may have stopped at a limit on its input.
   if (turn_duration < interval * 3 / 4) std::this_thread::sleep_for(interval - turn_duration);
 }

@@ -23,7 +23,8 @@ using Callback = absl::AnyInvocable<void()>;
 TimePoint read_clock();
 
 // For every loop of the process: one without a backlog starts its turns at least this far apart, so
-// that each wake-up handles more events. Thread-safe. The default is 0.
+// that each wake-up handles more events. A loop that was slower may take a burst of undelayed
+// turns. Thread-safe. The default is 0.
 void set_min_turn_interval(Duration interval);
 
 // Blocks the signals in the calling thread and in the threads that it starts later. Call it before
@@ -98,7 +99,7 @@ class EventLoop {
 
   void run_turn(TimePoint latest_deadline);
   [[nodiscard]] TimePoint find_next_deadline() const;
-  void delay_turn(TimePoint deadline) const;
+  void delay_turn(TimePoint deadline);
   int wait_for_events(TimePoint deadline);
   void run_posted_callbacks();
   void process_tasks();
@@ -112,6 +113,7 @@ class EventLoop {
   std::array<std::vector<Task*>, 3> tasks_;  // By phase; null after removal, until the turn ends.
   bool has_descriptor_backlog_ = false;      // After the last turn.
   int turn_interval_factor_ = 1;
+  TimePoint turn_budget_time_;  // Of a token bucket: each turn advances it by the interval.
   bool is_stop_requested_ = false;
 
   std::mutex post_mutex_;

@@ -127,10 +127,21 @@ TEST(TurnIntervalTest, LimitsTheRateOfTurns) {
   int turn_count = 0;
   const auto timer = loop.add_timer(100us, [&](TimePoint) { ++turn_count; });
   set_min_turn_interval(20ms);
+  loop.run_until([&] { return turn_count >= 100; }, read_clock() + 500ms);
+  turn_count = 0;  // The burst has ended.
   loop.run_until([] { return false; }, read_clock() + 100ms);
   set_min_turn_interval(0ms);
   EXPECT_GT(turn_count, 0);
   EXPECT_LT(turn_count, 10);
+}
+
+TEST(TurnIntervalTest, DoesNotDelayABurstOfTurns) {
+  EventLoop loop;
+  int turn_count = 0;
+  const auto timer = loop.add_timer(1ms, [&](TimePoint) { ++turn_count; });
+  set_min_turn_interval(2s);
+  EXPECT_TRUE(loop.run_until([&] { return turn_count == 8; }, read_clock() + 10s));
+  set_min_turn_interval(0ms);
 }
 
 }  // namespace

@@ -28,7 +28,7 @@ constexpr Duration kExitTimeout = 10s;
 constexpr Duration kSignalPollInterval = 100ms;
 // With many uploads, wake-ups cost more than the work. See journal/server-cost.md.
 constexpr Duration kLoadInterval = 500ms;
-constexpr std::uint64_t kBusyUploadCount = 256;
+constexpr std::uint64_t kBusyUploadCount = 64;
 constexpr Duration kBusyTurnInterval = 2ms;
 
 // The destructors join threads that a disk or a mount may block for good. Ending the process
