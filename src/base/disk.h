@@ -5,6 +5,7 @@
 #include <cstdint>
 #include <functional>
 #include <memory>
+#include <span>
 #include <string>
 #include <vector>
 
@@ -36,6 +37,12 @@ struct DiskSpace {
   std::uint64_t free_bytes = 0;
 };
 
+struct FileRead {
+  std::string file_name;
+  std::uint64_t offset = 0;
+  MutableBytes output;
+};
+
 // Thread-safe. A change of the directory may be lost until sync_directory() succeeds. A missing
 // file is ErrorCause::kNotFound, a full disk kNoSpace, and every other failure kIo.
 class FileSystem {
@@ -49,6 +56,15 @@ class FileSystem {
   virtual Expected<std::vector<std::string>> list_files() = 0;
   virtual Expected<> sync_directory() = 0;
   virtual Expected<DiskSpace> get_space() = 0;
+  // Fails as the first of `reads` that fails in open_file() or File::read().
+  virtual Expected<> read_files(std::span<const FileRead> reads) {
+    for (const FileRead& read : reads) {
+      const auto file = open_file(read.file_name);
+      HAUL_TRY(file);
+      HAUL_TRY((*file)->read(read.offset, read.output));
+    }
+    return {};
+  }
 };
 
 // Runs blocking jobs concurrently, in any order.

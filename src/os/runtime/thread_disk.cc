@@ -8,7 +8,9 @@
 
 #include <algorithm>
 #include <array>
+#include <map>
 
+#include "os/runtime/concurrent_reads.h"
 #include "os/runtime/worker_pool.h"
 
 namespace haul::runtime {
@@ -137,7 +139,33 @@ class PosixFileSystem final : public FileSystem {
                      .free_bytes = status.f_bavail * status.f_frsize};
   }
 
+  Expected<> read_files(std::span<const FileRead> reads) override {
+    while (!reads.empty()) {
+      const auto group = reads.first(std::min(reads.size(), ConcurrentReads::kMaxReadCount + 1));
+      reads = reads.subspan(group.size());
+      ConcurrentReads concurrent_reads;
+      start_reads(group.subspan(1), concurrent_reads);
+      HAUL_TRY(FileSystem::read_files(group.first(1)));
+      if (!concurrent_reads.wait_for_reads()) HAUL_TRY(FileSystem::read_files(group.subspan(1)));
+    }
+    return {};
+  }
+
  private:
+  // A file that cannot be opened for direct I/O fails its read.
+  void start_reads(std::span<const FileRead> reads, ConcurrentReads& concurrent_reads) const {
+    std::map<std::string_view, FileDescriptor> descriptors;
+    for (const FileRead& read : reads) {
+      FileDescriptor& descriptor = descriptors[read.file_name];
+      if (!descriptor.is_valid()) {
+        descriptor = FileDescriptor(
+            ::openat(directory_.get(), read.file_name.c_str(), O_RDONLY | O_DIRECT | O_CLOEXEC));
+      }
+      concurrent_reads.add_read(descriptor.get(), read.offset, read.output);
+    }
+    concurrent_reads.start_reads();
+  }
+
   Expected<std::shared_ptr<File>> open_with_flags(const std::string& name, int flags) {
     FileDescriptor descriptor(
         ::openat(directory_.get(), name.c_str(), flags | O_RDWR | O_CLOEXEC, 0640));

@@ -11,8 +11,7 @@ namespace {
 
 // Extents that follow each other in one segment, so that one system call serves them.
 struct ExtentRun {
-  std::span<const Extent> extents;
-  std::string file_name;
+  std::uint64_t segment_number = 0;
   std::uint64_t position = 0;
   std::uint64_t padded_size = 0;
 };
@@ -26,10 +25,8 @@ ExtentRun take_run(std::span<const Extent>& extents) {
          extents[count].position == end) {
     end += round_up(extents[count++].size);
   }
-  ExtentRun run{extents.first(count), make_file_name(kSegmentPrefix, first.segment_number),
-                first.position, end - first.position};
   extents = extents.subspan(count);
-  return run;
+  return {first.segment_number, first.position, end - first.position};
 }
 
 }  // namespace
@@ -43,25 +40,28 @@ std::shared_ptr<AlignedBuffer> allocate_read_buffer(const std::vector<Extent>& e
 Expected<SharedBytes> read_extents(FileSystem& file_system, const std::vector<Extent>& extents,
                                    const std::shared_ptr<AlignedBuffer>& buffer) {
   std::uint8_t* const start = buffer->get_bytes().data();
-  std::uint8_t* content_end = start;
   std::uint8_t* block = start;
-  for (std::span<const Extent> rest = extents; !rest.empty();) {
+  std::vector<FileRead> reads;
+  for (std::span<const Extent> rest = extents; !rest.empty(); block += reads.back().output.size()) {
     const ExtentRun run = take_run(rest);
-    const auto file = file_system.open_file(run.file_name);
-    if (!file && file.error().cause == ErrorCause::kNotFound) {
-      return make_error(ErrorCause::kDamaged, "{}", file.error().message);
+    reads.push_back({make_file_name(kSegmentPrefix, run.segment_number),
+                     run.position,
+                     {block, run.padded_size}});
+  }
+  if (Expected<> result = file_system.read_files(reads); !result) {
+    if (result.error().cause == ErrorCause::kNotFound) result.error().cause = ErrorCause::kDamaged;
+    return make_unexpected(result.error());
+  }
+  std::uint8_t* content_end = block = start;
+  for (const Extent& extent : extents) {
+    if (block != content_end) std::memmove(content_end, block, extent.size);
+    if (compute_crc32c({content_end, extent.size}) != extent.crc32c) {
+      return make_error(ErrorCause::kDamaged, "{} bytes at offset {} of {} fail their checksum",
+                        extent.size, extent.position,
+                        make_file_name(kSegmentPrefix, extent.segment_number));
     }
-    HAUL_TRY(file);
-    HAUL_TRY((*file)->read(run.position, {block, run.padded_size}));
-    for (const Extent& extent : run.extents) {
-      if (block != content_end) std::memmove(content_end, block, extent.size);
-      if (compute_crc32c({content_end, extent.size}) != extent.crc32c) {
-        return make_error(ErrorCause::kDamaged, "{} bytes at offset {} of {} fail their checksum",
-                          extent.size, extent.position, run.file_name);
-      }
-      content_end += extent.size;
-      block += round_up(extent.size);
-    }
+    content_end += extent.size;
+    block += round_up(extent.size);
   }
   return SharedBytes{buffer, {start, content_end}};
 }
@@ -92,14 +92,13 @@ Expected<std::vector<Extent>> copy_extents(FileSystem& file_system, std::uint64_
 }
 
 Expected<> punch_extents(FileSystem& file_system, std::vector<Extent> extents) {
-  std::ranges::sort(extents, {}, [](const Extent& extent) {
-    return std::pair(extent.segment_number, extent.position);
-  });
+  std::ranges::sort(extents, {}, &Extent::position);
+  const auto file =
+      file_system.open_file(make_file_name(kSegmentPrefix, extents.front().segment_number));
+  if (!file && file.error().cause == ErrorCause::kNotFound) return {};
+  HAUL_TRY(file);
   for (std::span<const Extent> rest = extents; !rest.empty();) {
     const ExtentRun run = take_run(rest);
-    const auto file = file_system.open_file(run.file_name);
-    if (!file && file.error().cause == ErrorCause::kNotFound) continue;
-    HAUL_TRY(file);
     HAUL_TRY((*file)->punch_hole(run.position, run.padded_size));
   }
   return {};

@@ -18,7 +18,8 @@ Expected<std::vector<Extent>> copy_extents(FileSystem& file_system, std::uint64_
                                            std::vector<Extent> extents, Bytes content,
                                            const std::shared_ptr<AlignedBuffer>& buffer);
 
-// Returns the extents' blocks to the file system. A missing segment is not an error.
+// Returns the blocks of one or more extents of one segment to the file system. A missing segment is
+// not an error.
 Expected<> punch_extents(FileSystem& file_system, std::vector<Extent> extents);
 // Makes the holes of a sealed segment durable. A missing segment is not an error.
 Expected<> sync_segment(FileSystem& file_system, std::uint64_t segment_number);
