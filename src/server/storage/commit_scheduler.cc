@@ -19,16 +19,23 @@ constexpr int kBatchesPerInterval = 8;
 // A piece of this size is worth hashing beside others, up to the lane count of update_hashes().
 constexpr std::uint64_t kMinParallelHashSize = 128 * kKibibyte;
 constexpr std::size_t kHashLaneCount = 16;
+// From this many writers on, a flush within a file waits for a multiple of the interval. The pieces
+// of all entry servers then share their syncs and the lanes of the hash.
+constexpr std::size_t kMinSharingWriterCount = 32;
+constexpr Duration kSharedFlushInterval = 32ms;
 
 std::uint64_t get_piece_size(const ActiveUpload& upload) {
   return std::min(upload.pending_size, kMaxPieceSize);
 }
 
+bool is_awaited(const ActiveUpload& upload) {
+  return upload.has_urgent_writer || !upload.operations.empty() ||
+         upload.received_size == upload.expected_size ||
+         upload.received_size == upload.get_seal_size();
+}
+
 Lane select_lane(const ActiveUpload& upload) {
-  const bool is_awaited = upload.has_urgent_writer || !upload.operations.empty() ||
-                          upload.received_size == upload.expected_size ||
-                          upload.received_size == upload.get_seal_size();
-  return is_awaited && upload.is_urgent() && upload.pending_size <= kMaxExpressPieceSize
+  return is_awaited(upload) && upload.is_urgent() && upload.pending_size <= kMaxExpressPieceSize
              ? Lane::kExpress
              : Lane::kBulk;
 }
@@ -38,7 +45,14 @@ Lane select_lane(const ActiveUpload& upload) {
 TimePoint CommitScheduler::compute_due_time(const ActiveUpload& upload,
                                             std::size_t writer_count) const {
   if (upload.is_busy || upload.pending_size == 0 || upload.get_copy().is_damaged()) return kNever;
-  if (upload.is_urgent()) return TimePoint{};
+  if (upload.is_urgent()) {
+    if (is_awaited(upload) || writer_count < kMinSharingWriterCount ||
+        upload.pending_size >= kFullPieceSize) {
+      return TimePoint{};
+    }
+    const TimePoint time = upload.first_pending_time + kSharedFlushInterval;
+    return time - time.time_since_epoch() % kSharedFlushInterval;
+  }
   if (upload.pending_size >= kFullPieceSize) return upload.first_pending_time;
   Duration interval = config_.max_commit_interval;
   if (upload.pending_size >= kSmallPieceSize) {

@@ -12,6 +12,12 @@ constexpr std::size_t kMaxExtentsPerRead = 64;
 constexpr std::size_t kMaxExtentsPerReclaim = 4096;
 // Lets neighbouring garbage accumulate, so that one call frees it.
 constexpr Duration kReclaimInterval = 20ms;
+// While batches have this many pieces, a copy's extents lie between those of other copies, and each
+// costs a call unless its neighbours are freed with it. A disk with space to spare waits longer.
+constexpr std::size_t kMinInterleavedPieceCount = 8;
+constexpr Duration kInterleavedReclaimInterval = 4s;
+constexpr std::size_t kMaxInterleavedExtentsPerReclaim = 16'384;
+constexpr std::uint64_t kSpareSpaceDivisor = 8;
 constexpr Duration kReclaimRetryInterval = 5s;
 // Limits the zeros to 40 MiB per second.
 constexpr Duration kMinPreallocationInterval = 25ms;
@@ -121,6 +127,10 @@ void DataLog::write(std::vector<BatchPiece> pieces, Lane lane,
         const bool has_failed = !result.status;
         const bool has_space =
             result.space && result.space->free_bytes >= kMinFreeBytesToPreallocate;
+        if (result.pieces.size() >= kMinInterleavedPieceCount && has_space &&
+            result.space->free_bytes >= result.space->capacity_bytes / kSpareSpaceDivisor) {
+          slow_reclaim_end_time_ = jobs_.get_time() + kInterleavedReclaimInterval;
+        }
         callback(std::move(result));
         release_writer(writer, has_failed);
         if (prefers_preallocated && has_space) preallocate_segment(writer);
@@ -334,13 +344,16 @@ TimePoint DataLog::get_next_deadline() const {
 void DataLog::collect_garbage(const std::shared_ptr<Garbage>& garbage) {
   const auto next =
       garbage_copy_ids_.upper_bound(garbage->copies.empty() ? 0 : garbage->copies.back().copy_id);
-  if (next == garbage_copy_ids_.end() || garbage->key_count >= kMaxExtentsPerReclaim) {
+  const std::size_t max_key_count = jobs_.get_time() < slow_reclaim_end_time_
+                                        ? kMaxInterleavedExtentsPerReclaim
+                                        : kMaxExtentsPerReclaim;
+  if (next == garbage_copy_ids_.end() || garbage->key_count >= max_key_count) {
     return free_garbage(garbage);
   }
   const std::uint64_t copy_id = *next;
   index_.scan(make_extent_range(copy_id, 0), SIZE_MAX,
               [this, garbage, copy_id](const Expected<IndexPage>& page) {
-                if (!page) return finish_reclaim(true);
+                if (!page) return finish_reclaim(kReclaimRetryInterval);
                 GarbageCopy& copy = garbage->copies.emplace_back(GarbageCopy{copy_id});
                 for (const IndexEntry& entry : page->entries) {
                   const auto extent = decode_index_value<Extent>(entry.get_bytes());
@@ -381,7 +394,10 @@ void DataLog::free_garbage(const std::shared_ptr<Garbage>& garbage) {
       },
       [this, garbage](const absl::btree_set<std::uint64_t>& failed_segments) {
         erase_garbage(*garbage, failed_segments);
-        finish_reclaim(false);
+        const bool has_backlog = garbage->key_count >= kMaxInterleavedExtentsPerReclaim;
+        finish_reclaim(has_backlog
+                           ? kReclaimInterval
+                           : std::max(kReclaimInterval, slow_reclaim_end_time_ - jobs_.get_time()));
       });
 }
 
@@ -411,9 +427,9 @@ void DataLog::erase_garbage(const Garbage& garbage,
   }
 }
 
-void DataLog::finish_reclaim(bool has_failed) {
+void DataLog::finish_reclaim(Duration delay) {
   is_reclaiming_ = false;
-  reclaim_time_ = jobs_.get_time() + (has_failed ? kReclaimRetryInterval : kReclaimInterval);
+  reclaim_time_ = jobs_.get_time() + delay;
 }
 
 }  // namespace haul::storage

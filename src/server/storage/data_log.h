@@ -108,7 +108,7 @@ class DataLog {
   void collect_garbage(const std::shared_ptr<Garbage>& garbage);
   void free_garbage(const std::shared_ptr<Garbage>& garbage);
   void erase_garbage(const Garbage& garbage, const absl::btree_set<std::uint64_t>& failed_segments);
-  void finish_reclaim(bool has_failed);
+  void finish_reclaim(Duration delay);
 
   JobQueue& jobs_;
   FileSystem& file_system_;
@@ -131,6 +131,7 @@ class DataLog {
   std::uint64_t replacement_count_ = 0;  // Durable calls of replace_extents().
   bool is_reclaiming_ = false;
   TimePoint reclaim_time_;
+  TimePoint slow_reclaim_end_time_;  // A reclaim that ends now is followed by none before this.
 };
 
 }  // namespace haul::storage

@@ -30,8 +30,8 @@ struct StoreConfig {
   // Verifies every stored byte in the background at this rate; 0 disables the scrub.
   std::uint64_t scrub_bytes_per_second = 8 * kMebibyte;
 
-  // Group commit. Flushed and sealed bytes are always committed at once. Other bytes wait between
-  // the two intervals, longer when more uploads are active.
+  // Group commit. Flushed and sealed bytes wait at most for a shared batch. Other bytes wait
+  // between the two intervals, longer when more uploads are active.
   Duration min_commit_interval = 50ms;
   Duration max_commit_interval = 500ms;
   std::uint64_t max_buffered_bytes = 192 * kMebibyte;  // Above this, nothing waits.
