@@ -14,7 +14,7 @@ std::uint64_t Copy::get_stored_size() const {
 std::uint64_t Copy::get_intact_size() const {
   if (const auto* prefix = std::get_if<PrefixCopy>(&state)) return prefix->hash_state.byte_count;
   if (const auto* verified = std::get_if<VerifiedCopy>(&state)) return verified->size;
-  return get_hash_state().value_or(Sha256State()).byte_count;
+  return is_absent() ? 0 : get_hash_state().value_or(Sha256State()).byte_count;
 }
 
 std::optional<Sha256State> Copy::get_hash_state() const {

@@ -140,7 +140,10 @@ void Index::scan(const KeyRange& range, std::size_t limit, Callback<IndexPage> c
   }
   TableList tables;
   for (const auto& table : tables_) {
-    if (table->get_summary().last_sequence > range.changed_after) tables.push_back(table);
+    const TableSummary& summary = table->get_summary();
+    const bool ends_before_range =
+        !summary.partitions.empty() && summary.partitions.back().last_key < range.begin;
+    if (summary.last_sequence > range.changed_after && !ends_before_range) tables.push_back(table);
   }
   const bool needs_disk = !tables.empty();
   auto job = [entries = collect_memory_entries(range, limit), tables = std::move(tables), range,

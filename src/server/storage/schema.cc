@@ -43,7 +43,8 @@ bool StoredRecord::is_member(RecordSet set) const {
                          record.state.has_pending_intent();
   switch (set) {
     case RecordSet::kAll:
-      return !record.copy.is_absent() || record.state != UploadState();
+      return !record.copy.is_absent() || record.state.latest_attempt.is_set() ||
+             record.state != UploadState();
     case RecordSet::kUnprocessed:
       return !is_processed && has_ended;
     case RecordSet::kPartial:
