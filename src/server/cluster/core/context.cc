@@ -47,8 +47,8 @@ void Context::send_message(ServerId recipient, OperationId operation_id, Message
     return;
   }
   ++counters.sent_message_count;
-  links.use_link(recipient).send_message(now, channel, {operation_id, std::move(body)},
-                                         chunk_bytes);
+  links.use_link(recipient).send_message(now, channel, {operation_id, std::move(body)}, chunk_bytes,
+                                         links.is_busy(now));
 }
 
 Requester Context::identify_requester(ServerId sender, OperationId operation_id) const {

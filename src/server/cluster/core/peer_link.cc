@@ -12,11 +12,22 @@ constexpr Duration kDiscardSilence = 5s;
 constexpr Duration kDelayLifetime = 700ms;
 // A frame takes no further message beyond this size.
 constexpr std::size_t kFrameSize = 120 * kKibibyte;
+// In a large cluster most messages would have a frame of their own. The grid gives the delayed
+// messages of all links one turn.
+constexpr Duration kMaxMessageDelay = 48ms;
+constexpr Duration kMessageDelayGrid = 16ms;
+constexpr std::size_t kMaxDelayedFrameSize = 8 * kKibibyte;
+
+// Exports read versions, and servers exchange the trucks' reports.
+bool is_background_message(const MessageBody& body) {
+  return std::holds_alternative<ListRequest>(body) || std::holds_alternative<ListReply>(body) ||
+         std::holds_alternative<QueryRequest>(body) || std::holds_alternative<QueryReply>(body);
+}
 
 }  // namespace
 
 void PeerLink::send_message(TimePoint now, Channel channel, PeerMessage message,
-                            std::size_t chunk_bytes) {
+                            std::size_t chunk_bytes, bool is_busy) {
   if (incarnation_ == 0) return start_challenge(now);
   ChannelState& state = session_.channels[static_cast<std::size_t>(channel)];
   if (get_silence(now) >= kDiscardSilence) {
@@ -29,11 +40,16 @@ void PeerLink::send_message(TimePoint now, Channel channel, PeerMessage message,
     state.unsent_frames.emplace_back();
   }
   UnsentFrame& frame = state.unsent_frames.back();
-  frame.messages.push_back(std::move(message));
   frame.size += size;
+  const bool may_wait =
+      is_busy && frame.size <= kMaxDelayedFrameSize && is_background_message(message.body);
+  const TimePoint latest_time = now + kMaxMessageDelay;
+  header_time_ =
+      std::min(header_time_,
+               may_wait ? latest_time - latest_time.time_since_epoch() % kMessageDelayGrid : now);
+  frame.messages.push_back(std::move(message));
   frame.chunk_bytes += chunk_bytes;
   state.unacknowledged_bytes += chunk_bytes;
-  header_time_ = now;
 }
 
 void PeerLink::send_ping(TimePoint now) {
@@ -165,6 +181,7 @@ void PeerLink::handle_acknowledgements(TimePoint now, const PeerFrame& frame) {
 
 void PeerLink::send_frames(TimePoint now, const ServerCondition& condition,
                            const std::function<void(PeerFrame)>& sink) {
+  if (now < get_next_deadline()) return;
   bool needs_header = now >= std::min(header_time_, challenge_time_);
   const std::uint64_t previous_serial_number = serial_number_;
   for (std::size_t index = 0; index < kChannelCount; ++index) {

@@ -33,8 +33,10 @@ class PeerLink {
   PeerLink(Incarnation own_incarnation, RandomSource& random)
       : own_incarnation_(own_incarnation), random_(random) {}
 
-  // `chunk_bytes` counts in get_unacknowledged_bytes().
-  void send_message(TimePoint now, Channel channel, PeerMessage message, std::size_t chunk_bytes);
+  // `chunk_bytes` counts in get_unacknowledged_bytes(). If `is_busy`, a short message that no
+  // upload awaits is sent with the next frame, or after at most 48 ms.
+  void send_message(TimePoint now, Channel channel, PeerMessage message, std::size_t chunk_bytes,
+                    bool is_busy = false);
   // Sends a frame that is repeated until it is acknowledged, for the sake of its header.
   void send_ping(TimePoint now);
   // Makes the peer repeat its requests.

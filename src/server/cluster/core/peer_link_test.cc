@@ -40,6 +40,25 @@ class PeerLinkTest : public ::testing::Test {
   int resend_count_ = 0;
 };
 
+TEST_F(PeerLinkTest, BackgroundMessageOfABusyServerSharesTheNextFrame) {
+  sender_->send_message(now_, Channel::kControl, {1, ListRequest{}}, 0, /*is_busy=*/true);
+  EXPECT_TRUE(take_frames(*sender_).empty());
+  sender_->send_message(now_, Channel::kControl, {2, WriteRequest{}}, 0, /*is_busy=*/true);
+  const std::vector<PeerFrame> frames = take_frames(*sender_);
+  ASSERT_EQ(frames.size(), 1);
+  ASSERT_EQ(frames[0].messages.size(), 2);
+  EXPECT_EQ(frames[0].messages[0].operation_id, 1);
+}
+
+TEST_F(PeerLinkTest, BackgroundMessageWaitsBrieflyAndOnlyOnABusyServer) {
+  sender_->send_message(now_, Channel::kControl, {1, ListRequest{}}, 0, /*is_busy=*/true);
+  ASSERT_LE(sender_->get_next_deadline(), now_ + 48ms);
+  now_ = sender_->get_next_deadline();
+  EXPECT_EQ(take_frames(*sender_).at(0).messages.size(), 1);
+  sender_->send_message(now_, Channel::kControl, {2, ListRequest{}}, 0);
+  EXPECT_EQ(take_frames(*sender_).at(0).messages.size(), 1);
+}
+
 TEST_F(PeerLinkTest, IntactLinkAsksForNoResendAndBecomesIdle) {
   const PeerFrame bulk_frame = make_request_frame(Channel::kBulk);
   EXPECT_TRUE(receiver_.receive_frame(now_, make_request_frame(Channel::kControl)).is_deliverable);

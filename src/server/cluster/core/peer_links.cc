@@ -1,6 +1,15 @@
 #include "server/cluster/core/peer_links.h"
 
+#include <algorithm>
+
 namespace haul::cluster {
+namespace {
+
+// A server is busy once it has exceeded one frame per interval by a burst.
+constexpr Duration kFrameInterval = 2ms;
+constexpr Duration kBurstDuration = 500ms;
+
+}  // namespace
 
 PeerLink& PeerLinks::use_link(ServerId peer) {
   auto position = entries_.find(peer);
@@ -32,7 +41,8 @@ void PeerLinks::send_frames(TimePoint now, const ServerCondition& condition) {
   for (const ServerId peer : used_peers_) {
     Entry& entry = entries_.at(peer);
     entry.is_used = false;
-    entry.link.send_frames(now, condition, [this, peer](PeerFrame frame) {
+    entry.link.send_frames(now, condition, [this, peer, now](PeerFrame frame) {
+      budget_time_ = std::clamp(budget_time_, now, now + 2 * kBurstDuration) + kFrameInterval;
       ++sent_frame_count_;
       sink_(peer, std::move(frame));
     });
@@ -43,6 +53,8 @@ void PeerLinks::send_frames(TimePoint now, const ServerCondition& condition) {
   }
   used_peers_.clear();
 }
+
+bool PeerLinks::is_busy(TimePoint now) const { return budget_time_ > now + kBurstDuration; }
 
 TimePoint PeerLinks::get_next_deadline() const {
   if (!used_peers_.empty()) return TimePoint{};

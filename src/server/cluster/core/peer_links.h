@@ -25,6 +25,8 @@ class PeerLinks {
   void send_frames(TimePoint now, const ServerCondition& condition);
   [[nodiscard]] TimePoint get_next_deadline() const;
   [[nodiscard]] std::uint64_t get_sent_frame_count() const { return sent_frame_count_; }
+  // So many frames were sent lately that they should be shared.
+  [[nodiscard]] bool is_busy(TimePoint now) const;
 
  private:
   struct Entry {
@@ -40,6 +42,7 @@ class PeerLinks {
   std::vector<ServerId> used_peers_;
   std::set<std::pair<TimePoint, ServerId>> deadlines_;
   std::uint64_t sent_frame_count_ = 0;
+  TimePoint budget_time_;  // Of a token bucket: each frame advances it.
 };
 
 }  // namespace haul::cluster
