@@ -156,8 +156,7 @@ class MultipartTransfer final : public Operation<WriteResult> {
           const bool is_first_part = builder.get_hash().byte_count == 0;
           Sha256State part_hash;
           for (const SharedBytes& chunk : payload.chunks) {
-            if (!is_first_part) part_hash.update(chunk.view);
-            builder.append_bytes(chunk.view);
+            builder.append_bytes(chunk.view, is_first_part ? nullptr : &part_hash);
           }
           payload.sha256 = (is_first_part ? builder.get_hash() : part_hash).compute_digest();
           return std::pair(std::move(payload), std::move(builder));

@@ -1,5 +1,7 @@
 #include "server/exporter/object/hash_list.h"
 
+#include "server/storage/parallel_sha256.h"
+
 namespace haul::exporter {
 namespace {
 
@@ -19,12 +21,14 @@ std::size_t count_states(std::uint64_t object_size) { return (object_size - 1) /
 
 }  // namespace
 
-void HashListBuilder::append_bytes(Bytes bytes) {
+void HashListBuilder::append_bytes(Bytes bytes, Sha256State* part_hash) {
   while (!bytes.empty()) {
     const std::size_t block_offset = hash_.byte_count % kHashBlockSize;
     if (block_offset == 0 && hash_.byte_count > 0) Encoder(encoded_states_).write(hash_.words);
     const std::size_t length = std::min(bytes.size(), kHashBlockSize - block_offset);
-    hash_.update(bytes.first(length));
+    const std::array<storage::HashUpdate, 2> updates{
+        {{&hash_, bytes.first(length)}, {part_hash, bytes.first(length)}}};
+    storage::update_hashes(std::span(updates).first(part_hash != nullptr ? 2 : 1));
     bytes = bytes.subspan(length);
   }
 }

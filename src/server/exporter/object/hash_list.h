@@ -10,7 +10,8 @@ namespace haul::exporter {
 // Hashes an object from its start.
 class HashListBuilder {
  public:
-  void append_bytes(Bytes bytes);
+  // Also updates `part_hash`, if given, which costs less than a separate pass.
+  void append_bytes(Bytes bytes, Sha256State* part_hash = nullptr);
   [[nodiscard]] const Sha256State& get_hash() const { return hash_; }
   [[nodiscard]] Buffer encode_list() const;
 
