@@ -43,6 +43,7 @@ struct ObjectHeader {
   std::string replaced_tag;
   std::string content_type = "application/octet-stream";
   std::map<std::string, std::string> metadata;  // Lowercase names, printable ASCII values.
+  bool is_urgent = false;                       // The write waits for no other one.
 };
 
 struct WriteReceipt {

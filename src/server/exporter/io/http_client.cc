@@ -18,13 +18,18 @@ class HttpClient::TransferThread final : private Task {
   explicit TransferThread(ResultSink result_sink) : result_sink_(std::move(result_sink)) {
     HAUL_CHECK(curl_global_init(CURL_GLOBAL_DEFAULT) == CURLE_OK);
     multi_ = curl_multi_init();
-    HAUL_CHECK(multi_ != nullptr);
+    share_ = curl_share_init();
+    HAUL_CHECK(multi_ != nullptr && share_ != nullptr);
     curl_multi_setopt(multi_, CURLMOPT_MAXCONNECTS, kMaxConnectionCount);
     curl_multi_setopt(multi_, CURLMOPT_MAX_TOTAL_CONNECTIONS, kMaxConnectionCount);
     curl_multi_setopt(multi_, CURLMOPT_SOCKETFUNCTION, watch_socket);
     curl_multi_setopt(multi_, CURLMOPT_SOCKETDATA, this);
     curl_multi_setopt(multi_, CURLMOPT_TIMERFUNCTION, set_timer);
     curl_multi_setopt(multi_, CURLMOPT_TIMERDATA, this);
+    // libcurl keeps TLS sessions per transfer, so each new connection would verify the
+    // certificates.
+    HAUL_CHECK(curl_share_setopt(share_, CURLSHOPT_SHARE, CURL_LOCK_DATA_SSL_SESSION) ==
+               CURLSHE_OK);
     thread_.emplace(1, "haul-http").submit([this] { loop_.run(); });
   }
 
@@ -34,6 +39,7 @@ class HttpClient::TransferThread final : private Task {
     for (const auto& [handle, transfer] : transfers_) curl_multi_remove_handle(multi_, handle);
     transfers_.clear();
     curl_multi_cleanup(multi_);
+    curl_share_cleanup(share_);
   }
 
   // Thread-safe.
@@ -43,7 +49,7 @@ class HttpClient::TransferThread final : private Task {
     body.reserve(request.expected_response_size);
     loop_.post([this, request_id, request = std::move(request), body = std::move(body)]() mutable {
       WaitingRequest waiting{request_id, std::move(request), std::move(body)};
-      if (!UploadWindow::is_exempt(waiting.request.get_body_size())) {
+      if (!waiting.request.is_urgent && !UploadWindow::is_exempt(waiting.request.get_body_size())) {
         return waiting_requests_.push_back(std::move(waiting));
       }
       add_transfer(std::move(waiting), runtime::read_clock());
@@ -51,7 +57,8 @@ class HttpClient::TransferThread final : private Task {
   }
 
  private:
-  static constexpr long kMaxConnectionCount = 512;
+  // Above the 512 PUTs of files, so that manifests and checks need not wait for those.
+  static constexpr long kMaxConnectionCount = 576;
 
   static constexpr Duration kWindowCheckInterval = 500ms;
 
@@ -99,6 +106,7 @@ class HttpClient::TransferThread final : private Task {
           window_.record_unsent_size(request_id, unsent_size, runtime::read_clock());
         });
     CURL* const handle = transfer->get_handle();
+    curl_easy_setopt(handle, CURLOPT_SHARE, share_);
     transfers_[handle] = {request_id, std::move(transfer)};
     HAUL_CHECK(curl_multi_add_handle(multi_, handle) == CURLM_OK);
   }
@@ -138,6 +146,7 @@ class HttpClient::TransferThread final : private Task {
   runtime::EventLoop loop_;
   runtime::EventLoop::Registration task_ = loop_.add_task(*this);
   CURLM* multi_ = nullptr;
+  CURLSH* share_ = nullptr;
   TimePoint deadline_ = kNever;
   UploadWindow window_;
   std::deque<WaitingRequest> waiting_requests_;

@@ -27,6 +27,7 @@ struct HttpRequest {
   std::size_t expected_response_size = 0;  // The body may be at most 4 MiB longer.
   // The response counts once its status has arrived, whatever happens to its body.
   bool needs_only_status = false;
+  bool is_urgent = false;     // Its body does not wait for the UploadWindow.
   ProgressObserver observer;  // Receives the size of the body so far, on the transfer thread.
 
   [[nodiscard]] std::uint64_t get_body_size() const;

@@ -36,7 +36,7 @@ void set_body(S3Request& request, Payload payload, const std::string& content_ty
 
 // A bucket with Object Lock refuses a PUT without a checksum header.
 S3Request make_put_request(const ObjectHeader& header, Payload payload) {
-  S3Request request{.key = header.key, .http = {.method = "PUT"}};
+  S3Request request{.key = header.key, .http = {.method = "PUT", .is_urgent = header.is_urgent}};
   request.http.headers.push_back(
       fmt::format("{}: {}", kChecksumHeader, encode_checksum(payload.sha256)));
   set_body(request, std::move(payload), header.content_type);

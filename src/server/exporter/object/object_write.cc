@@ -79,7 +79,9 @@ void store_metadata(Context& context, std::string key, Payload payload,
                                                            Callback<WriteResult> result_callback) {
     context.target->put_object(header, payload, std::move(result_callback));
   };
-  start_operation<ObjectWrite>(context, std::move(object), ObjectHeader{std::move(key)},
+  // After a late manifest, every replica reads the objects that it names before it evicts.
+  start_operation<ObjectWrite>(context, std::move(object),
+                               ObjectHeader{.key = std::move(key), .is_urgent = true},
                                std::move(transfer), std::move(callback));
 }
 
