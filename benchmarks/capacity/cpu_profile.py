@@ -15,7 +15,8 @@ KERNEL_CLASSES = {
     "kernel: packet transmit": r"^(packet_sendmsg|__sys_sendmmsg)$",
     "kernel: MPTCP socket": r"^(mptcp_recvmsg|mptcp_sendmsg)$",
     "kernel: memory": r"page_fault$|_sys_(mmap|munmap|madvise|brk|mprotect)$",
-    "kernel: disk": r"^(ext4_|xfs_|blk_|virtblk|iomap_|vring_interrupt)|_sys_(pwrite|fdatasync|io_)",
+    "kernel: disk": r"^(ext4_|xfs_|blk_|virtblk|iomap_|vring_interrupt)"
+                    r"|_sys_(pwrite|fdatasync|io_)",
     "kernel: wake-ups": r"epoll|futex|eventfd|schedule|nanosleep|try_to_wake_up|ttwu|^do_idle$",
 }
 # A user sample takes the first class that matches its innermost frame.
@@ -23,7 +24,8 @@ USER_CLASSES = {
     "SHA-256": r"(?i)sha256|lloop|Lrounds", "CRC-32C": r"(?i)crc",
     "AES-GCM": r"(?i)gcm|^_(en|de)crypt_|^_last_|^_small_|^_message_|^\.\.@",
     "OpenSSL": r"libcrypto|libssl", "copies": r"memmove|memcpy|memset",
-    "malloc": r"^(\w*(malloc|free)|operator (new|delete)|unlink_chunk)|mimalloc|runtime::\w+_object",
+    "malloc": r"^(\w*(malloc|free)|operator (new|delete)|unlink_chunk)"
+              r"|mimalloc|runtime::\w+_object",
     "transport": r"haul::(mptcp|tcp|wire|congestion)|PacketRing", "cluster": r"haul::cluster",
     "store": r"haul::storage", "TLS and upload": r"haul::(tls|upload)",
 }
