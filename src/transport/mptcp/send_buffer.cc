@@ -5,10 +5,9 @@
 namespace haul::mptcp {
 namespace {
 
+// No segment spans two blocks, so each block ends in a short segment: 0.03% of a large block.
 constexpr std::size_t kMaxBlockSize = 120 * kKibibyte;
 constexpr std::size_t kMinBlockSize = 256;
-// A slice up to this size that spans two blocks is copied, or each block would cost a packet.
-constexpr std::size_t kMaxCopiedSliceSize = 1500;
 
 }  // namespace
 
@@ -39,14 +38,7 @@ SharedBytes SendBuffer::get_slice(std::uint64_t offset, std::size_t max_size) co
   if (index == blocks_.size() || blocks_[index].offset > offset) return {};
   const Block& block = blocks_[index];
   const Bytes rest = Bytes(block.data.get(), block.size).subspan(offset - block.offset);
-  if (rest.size() >= max_size || max_size > kMaxCopiedSliceSize || index + 1 == blocks_.size()) {
-    return {block.data, rest.first(std::min(rest.size(), max_size))};
-  }
-  const Block& next = blocks_[index + 1];
-  const std::size_t size = std::min(max_size, rest.size() + next.size);
-  const auto copy = std::make_shared_for_overwrite<std::uint8_t[]>(size);
-  std::copy_n(next.data.get(), size - rest.size(), std::ranges::copy(rest, copy.get()).out);
-  return {copy, {copy.get(), size}};
+  return {block.data, rest.first(std::min(rest.size(), max_size))};
 }
 
 void SendBuffer::discard_below(std::uint64_t offset) {
