@@ -19,13 +19,13 @@ class AckPredictor {
 
   // Of the segment at get_next_offset(). kNever before the first two requested ACKs.
   [[nodiscard]] TimePoint predict_ack_time(const SentSegment& segment) const;
-  // A requested ACK that is later than this ends the predictions.
+  // A requested ACK that is later than this cancels the assumed deliveries.
   [[nodiscard]] TimePoint get_overdue_time(const SentSegment& segment) const;
   // Call it for each segment in order, when it is acknowledged or assumed to be delivered.
   void advance(const SentSegment& segment);
   // An ACK covers a requested segment, and all segments that advance() has seen.
   void handle_requested_ack(TimePoint now, Duration rtt, Duration min_rtt);
-  // After a loss or a pause of the ACKs.
+  // After a loss.
   void reset();
 
   [[nodiscard]] std::uint64_t get_next_offset() const { return next_offset_; }
@@ -33,7 +33,7 @@ class AckPredictor {
 
  private:
   [[nodiscard]] Duration get_required_duration() const;
-  void end_steady_period();
+  void correct_rate(TimePoint now);
   [[nodiscard]] Duration get_tolerance(TimePoint time) const;
 
   std::uint64_t next_offset_ = 0;
@@ -43,7 +43,8 @@ class AckPredictor {
   double seconds_per_byte_ = 0;   // 0 until it has been measured.
   Duration min_rtt_{};
   Duration min_requested_rtt_ = Duration::max();
-  Duration steady_duration_{};  // Since the last wrong prediction.
+  Duration steady_duration_{};  // Of right predictions, less that of wrong ones.
+  int error_sign_ = 0;          // Of the last prediction; 0 within the tolerance.
   int backoff_count_ = 0;
   TimePoint request_time_;
   std::uint32_t unrequested_count_ = 0;

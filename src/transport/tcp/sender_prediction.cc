@@ -47,8 +47,10 @@ TimePoint Sender::get_prediction_deadline() const {
 void Sender::apply_predictions(TimePoint now) {
   while (get_prediction_deadline() <= now) {
     SentSegment& segment = scoreboard_[scoreboard_.find_index(predictor_->get_next_offset())];
-    if (segment.ack_request != AckRequest::kDeferred || segment.state != SegmentState::kInFlight) {
-      return end_predictions();
+    if (segment.state != SegmentState::kInFlight) return end_predictions();
+    if (segment.ack_request != AckRequest::kDeferred) {
+      assumed_offset_ = 0;  // The requested ACK is overdue.
+      return;
     }
     congestion::AckSample sample = start_sample(now);
     sample.rtt = predictor_->predict_ack_time(segment) - segment.send_time;
