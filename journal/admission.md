@@ -15,7 +15,7 @@ Three servers on one processor committed 785 Mbit/s from 300 trucks, and 130 fro
 | Slices end at an even rate, for a round of 15 s | The round no longer depends on commits, or on trucks being online: an offline truck costs one slice, does not reopen, and leaves the queue | Probing waiting trucks |
 | No slice ends while the limit is still growing | A burst without an overload preempts nobody | |
 | Priorities bypass the queue for up to half of the limit | A fleet that gives every log a priority must not switch admission off | An unconditional bypass |
-| A pool enters the queue as of its last slice, at most 75% of a round ago, or 95% with a file of up to 256 KiB | Trucks with little to send pass those with a backlog, and cannot starve them | Exempting small files, which gained nothing in the first attempt |
+| Every second admission goes to the latest pool without a slice in the last round, and first to one with a file of up to 256 KiB | Trucks with little to send pass those with a backlog, and cannot starve them | A head start of 75% of a round: after a burst of 2,000 trucks, all have it, and a `send` waited over 15 s. Exempting small files gained nothing in the first attempt |
 | A check of stored bytes is never interrupted | It may take longer than any slice | |
 
 ## The limit
@@ -34,3 +34,38 @@ The signal is the least time that the thread's packets waited in 100 ms. A pool'
 Admission alone did not end the collapse: with only 128 pools admitted, a server stayed saturated. A truck whose answers are 600 ms late replaces its subflows and
 connections and tries other servers, and a truck in a handshake cannot be told to wait. While packets wait over 120 ms, the listener therefore drops SYNs, so trucks keep
 the connection on which `Admission` is about to arrive. Every eighth interval answers them, so that a server that stays slow locks nobody out.
+
+## Handshake storms
+
+3,000 busy trucks reset their connections at once, against three servers on one processor (one run each).
+
+| Server | Connections opened | Median and p99 until an upload resumes |
+|---|---|---|
+| Resets a connection beyond 4,096 queued handshake steps; TLS threads at nice 10 | 214,650 in 22 s | 15.6 s; not within the run |
+| The same at normal priority | 51,022 | 11.2 s; 20.2 s |
+| Connections wait for a handshake slot instead (chosen) | 55,635 | 13.5 s; 23.8 s |
+
+A reset was the amplifier: the truck takes it for a fault of Multipath TCP, and retries with plain TCP on every link, four times a second. A connection now waits with its
+`ClientHello` while 128 steps are queued, so its truck is quiet, and no work goes to a connection that the truck has replaced meanwhile. The [lower priority](tls-handshakes.md)
+was meant to let a saturated server finish its uploads first. It is now wrong: a truck that has finished its handshake can be told to wait, and one that has not keeps retrying.
+
+Half of the slots went to the lowest RTT, and among equal ones to the oldest, which was about to give up: 40 trucks on plain TCP took 29 s, against under 25 with resets.
+RTTs within a factor of two now count as equal, and the newest goes first.
+
+The last two rows do not differ beyond the noise, so the priority is the gain that was shown. In the last, nothing is reset and no work is wasted, but each server drops up to 28,000 SYNs a
+second, and commits under 100 Mbit/s for 11 s. Accepting them while the backlog consists of handshakes alone might be faster; that was not tried.
+
+## What limits the rate
+
+The rest of the 90% is not idle time: the processor is saturated, and a slow truck costs more per byte. Before the longer batches and the predicted ACKs, 600 trucks of 0.52 Mbit/s
+used the processor that 300 trucks of 2.3 Mbit/s use. 42% went to the packet threads, where each of 37,000 packets a second arrived alone and drew 0.55 ACKs, and 55% to the ingest, disk and peer
+threads. Under overload, a slow truck's batches now wait for 1 s instead of 500 ms: together with the last controller, that gave 360 Mbit/s against 260. Longer ones would exceed the 1.25 s
+after which a truck leaves a server.
+
+In the simulation, whose capacity is that of the same slow trucks, 22 of 25 seeds reach 90%, and [three reach 87 to 89%](bugs/slow_trucks_collapse_throughput.md). Without admission those three reach 77 to 88%.
+
+## Trucks of 0.2.1
+
+3,000 of them took time slices for 45 s on a server whose memory admitted about 300: no file failed, and the longest gap between commits had a median of 27 s and a maximum of 38 s (one run).
+
+A flag in `JoinPool` first announced that a truck obeys `Admission`. The version in `Hello` does that now, at no cost in bytes.

@@ -144,3 +144,24 @@ Growth against the limit of 67.1 MB, with one packet thread on a busy host, in o
 connections, another truck then saved only 2.5 of its 5 MB in 15 s in one of five runs on a busy host, and a second run never
 reached the test's starting condition. Without the commit six of six passed, on a less busy host. Starving a truck (P9) is
 worse than exceeding the smallest limit by 25 MB. The next attempt should share the remaining room by each truck's rate.
+
+## Connections and admitted trucks share the limit
+
+With [admission](admission.md), a truck can wait without an open upload, which every attempt above lacked. Four times a second, each packet thread charges 4 kB for a connection
+and 1 kB for a subflow against 57% of its limit. The rest of that share admits one pool per 50 kB, and the receive and reassembly buffers shrink to half as it runs out.
+So the buffers keep their size unless connections need the room, and the default stays 3 GiB. Connections are limited to half of the memory.
+
+A full table once locked new trucks out. From three quarters on, a pool without an open upload keeps only its newest connection, and from 15/16 on the oldest waiting handshakes end.
+
+Growth under a limit of 67.1 MB, one run each on a busy host:
+
+| Step | 2,000 striping trucks | 6,000 trucks with two links |
+|---|---|---|
+| Before | 92 to 109 MB | 218 MB |
+| 60% of the limit, 40 kB per pool | 63 MB | 74 MB |
+
+**The flaky test** (108.76 MB against 108.24) was not traced to one change. Its bound allowed 10 kB for an open upload, and a heap profile shows about 20 kB before any buffer of the
+transport: 2.7 in the replica's writer, 2.3 in the entry's, 4 in the store's tables, 4 in the append batcher and 7 in the store's batch buffer, which pads each piece. The bound held
+only while other budgets were unused. The same profile had 8 MB for one scrape of `/metrics`, whose samples took ten times the size of their text; it now formats 128 trucks at a time.
+
+**Not bounded:** joins are never refused for memory, since that would break P2, so trucks with more than three links each can exceed the share.

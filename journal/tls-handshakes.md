@@ -57,3 +57,5 @@ connect. It stays, because a saturated server should finish its uploads before i
 handshakes every cycle anyway. The remaining loss was not profiled. It includes the packets and joins of the new
 connections, which do run on the packet thread.
 The first two rows used files that all ended during the burst, which may account for some of their loss.
+
+With [admission](admission.md#handshake-storms), the lower priority prolonged an overload, so the threads now run at normal priority.

@@ -37,3 +37,37 @@ def test_slow_trucks_take_turns_on_saturated_servers_and_recover(testbed):
     # In a collapse, each truck reopens dozens.
     assert summary["reopened_connection_count"] < 4 * TRUCK_COUNT, summary
     wait_until(lambda: tier.sum_metric("waiting_trucks") == 0, "the end of every wait")
+
+
+def measure_link_rate(testbed, truck_count):
+    """Returns the Gbit/s that three servers commit through one bottleneck for all their traffic."""
+    namespace = testbed.create_namespace("link")
+    namespace.run_ip("link set lo mtu 1500")
+    namespace.run_command("tc", *"qdisc add dev lo root tbf rate 900mbit burst 128k".split(),
+                          "latency", "100ms")
+    directory = testbed.make_path("cluster")
+    cluster = testbed.start_haul("cluster", "up", "--servers", 3, "--threads", 2,
+                                 "--dir", directory, namespace=namespace)
+    cluster.wait_while_running(lambda: "is ready" in cluster.read_stdout(), "the cluster")
+    load = testbed.run_haul(
+        "load", "--json", "--cluster", directory / "cluster.json", "--threads", 4,
+        "--trucks", truck_count, "--connections", truck_count, "--busy-connections", truck_count,
+        "--truck-mbit", 50, "--paced", "--rtt-ms", 60, "--file-size", "2MB", "--file-rate", 0,
+        "--duration", 30, "--drain", 0, "--verify", 0, namespace=namespace, timeout_s=300)
+    cluster.stop()
+    return json.loads(load.stdout.splitlines()[-1])["committed_gbit_per_s"]
+
+
+@pytest.mark.exclusive
+@pytest.mark.privileged
+@pytest.mark.xfail(raises=AssertionError,
+                   reason="journal/bugs/saturated_server_link_collapses_throughput.md")
+def test_fast_trucks_keep_half_the_rate_of_a_saturated_link(testbed):
+    assert measure_link_rate(testbed, 1500) > measure_link_rate(testbed, 30) / 2
+
+
+@pytest.mark.xfail(raises=AssertionError, reason="journal/bugs/slow_trucks_collapse_throughput.md")
+@pytest.mark.parametrize("seed", [1007, 1039, 1059])
+def test_simulated_slow_trucks_get_nine_tenths_of_the_capacity(testbed, seed):
+    result = testbed.run_haul("stress", "overload", "--seed", seed, timeout_s=600)
+    assert result.returncode == 0, result.stderr

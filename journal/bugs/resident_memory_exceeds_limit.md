@@ -1,4 +1,4 @@
-# limits.memory omits connections and open uploads (open)
+# limits.memory omits connections and open uploads
 
 **Found by.** Independent test of overload (RS26).
 
@@ -34,4 +34,6 @@ further ones, as at `limits.connections`. If all of those then upload, [many mis
 **Why it was undone.** Under 64 MiB it made uploads fail in five ways. After their fixes, an agent with 8 followed logs still saved none of 200 small files
 in 90 s, against all in 29 s before. That is worse than exceeding the limit.
 
-**Test.** `tests/known_issues/overload/resident_memory_exceeds_limit.py`.
+**Fix.** Trucks that the memory cannot hold [wait without an open upload](../receive-memory.md#connections-and-admitted-trucks-share-the-limit).
+
+**Test.** `tests/test_server_memory.py`.

@@ -1,4 +1,4 @@
-# Slow trucks collapse the throughput of saturated servers (open)
+# Slow trucks collapse the throughput of saturated servers
 
 **Found by.** Independent test of overload (RS24).
 
@@ -61,4 +61,10 @@ The last variant then ran with `SIGSTOP` and `SIGCONT` limiting the single serve
 It thus restores the throughput, but brings an upload that a mildly overloaded server serves well close to its deadline of 61 s. A slice lasts until
 a commit, so nothing bounds a round. The last row is [a bug of the truck](followed_logs_hold_every_handle.md), and probably the first attempt's untraced starvation.
 
-**Test.** `tests/known_issues/overload/slow_trucks_collapse_throughput.py`.
+**Fix.** The server [tells trucks to wait](../admission.md), and drops SYNs behind a long backlog. The six scripts pass (one run each).
+
+**Open: 90% of the capacity.** Real trucks of 0.5 Mbit/s get about 60% of what 300 fast ones get, since they cost more per byte. Of 25 simulated seeds, 1007, 1039 and 1059 get 87 to 89% of
+their own capacity: after each decrease of the limit the servers idle, for 4 to 8% of the time in all. Nine other sets of the controller's constants gave between 87 and 95%; those with smaller decreases
+delayed an urgent file by over 2 s, so none was kept.
+
+**Test.** `tests/test_overload.py`, and `OverloadTest.SlowTrucksThatOfferTwiceTheCapacityTakeTurns`.

@@ -149,6 +149,14 @@ class SlowTruckRun {
         load.bytes_per_second, load.cpu_share,
         sum_counter(&upload::UploadCounters::waiting_pool_count),
         sum_counter(&upload::UploadCounters::preemption_count)));
+    for (std::size_t index = 0; index < cluster_.get_server_count(); ++index) {
+      const SimulatedServer& server = cluster_.get_server(index);
+      const upload::ServerCounters counters = server.get_upload_server()->get_counters();
+      timeline_.log_event(fmt::format(
+          "{}: cpu_s={:.1f} session_count={} admitted_pool_limit={} waiting_pool_count={}",
+          get_server_name(index), to_seconds(server.get_cpu_time()), counters.session_count,
+          counters.admitted_pool_limit, counters.waiting_pool_count));
+    }
     return load;
   }
 

@@ -81,7 +81,8 @@ TEST_F(AdmissionTest, AWaitingTruckShowsTheServerAsItsLimitAndSendsOnlyHeartbeat
   run_until(45s);
   EXPECT_LE(client_packet_count_ - packet_count, 25U);
   EXPECT_EQ(client_->get_status().counters.opened_connection_count, 1U);
-  EXPECT_EQ(get_counters().open_upload_count, 0U);
+  EXPECT_EQ(get_counters().open_upload_count, 1U);
+  EXPECT_EQ(get_counters().opened_upload_count, 0U);
 }
 
 TEST_F(AdmissionTest, WaitingDoesNotRestartTheDeadline) {
@@ -96,8 +97,7 @@ TEST_F(AdmissionTest, WaitingDoesNotRestartTheDeadline) {
 }
 
 TEST_F(AdmissionTest, AnUrgentFilePassesTheQueueAndTheOtherFilesOfItsTruckKeepWaiting) {
-  start_server_with_limit(2);
-  start_busy_trucks(30);
+  start_server_with_limit(0);
   enqueue_file("backlog", 1'000'000);
   ASSERT_TRUE(run_until(5s, [this] { return is_waiting(); }));
   enqueue_file("urgent", 20'000, 1);

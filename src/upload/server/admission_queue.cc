@@ -3,14 +3,6 @@
 #include <algorithm>
 
 namespace haul::upload {
-namespace {
-
-// A pool that has not sent recently enters the queue as if it had waited for this share of a round.
-// A truck with few files thus passes those with a backlog, but cannot starve them.
-constexpr double kHeadStartShare = 0.75;
-constexpr double kSmallFileHeadStartShare = 0.95;
-
-}  // namespace
 
 std::uint32_t AdmissionQueue::Member::get_min_priority() const {
   if (state_ != State::kWaiting) return 0;
@@ -29,9 +21,12 @@ void AdmissionQueue::set_demand(TimePoint now, Member& member, std::optional<Pri
   set_linger_end_time(member, priority ? kNever : now + kLingerDuration);
   if (member.state_ == Member::State::kAbsent) {
     const bool has_room = waiting_.empty() && get_sending_count() < get_pool_limit();
-    has_room
-        ? admit_member(now, member)
-        : enqueue_member(now, member, is_file_small ? kSmallFileHeadStartShare : kHeadStartShare);
+    if (has_room) return admit_member(now, member);
+    enqueue_member(now, member);
+    if (member.slice_end_time_ <= now - kRoundDuration) {
+      member.is_file_small_ = is_file_small;
+      newcomers_.emplace(get_newcomer_rank(member), &member);
+    }
   }
   if (may_bypass && member.state_ == Member::State::kWaiting) request_bypass(now, member);
 }
@@ -41,7 +36,7 @@ void AdmissionQueue::remove_member(Member& member) {
   set_linger_end_time(member, kNever);
   member.priority_.reset();
   const Member::State state = std::exchange(member.state_, Member::State::kAbsent);
-  if (state == Member::State::kWaiting) waiting_.erase({member.queue_time_, member.sequence_});
+  if (state == Member::State::kWaiting) dequeue_member(member);
   if (state != Member::State::kAdmitted) return;
   admitted_.erase({member.slice_start_time_, member.sequence_});
   member.queue_time_ = kNever;
@@ -55,7 +50,7 @@ std::size_t AdmissionQueue::get_pool_limit() const {
 void AdmissionQueue::admit_member(TimePoint now, Member& member) {
   end_bypass(member);
   if (member.state_ == Member::State::kWaiting) {
-    waiting_.erase({member.queue_time_, member.sequence_});
+    dequeue_member(member);
     due_admission_count_ = std::max(due_admission_count_ - 1, 0.0);
     member.handle_admission_change();
   }
@@ -64,16 +59,20 @@ void AdmissionQueue::admit_member(TimePoint now, Member& member) {
   admitted_.emplace(Position(now, member.sequence_), &member);
 }
 
-void AdmissionQueue::enqueue_member(TimePoint now, Member& member, double head_start_share) {
+void AdmissionQueue::enqueue_member(TimePoint now, Member& member) {
   member.state_ = Member::State::kWaiting;
-  if (member.queue_time_ == kNever) {
-    const Duration longest_wait = waiting_.empty() ? 0s : now - waiting_.begin()->first.first;
-    const double head_start_s =
-        head_start_share * to_seconds(std::max(longest_wait, kRoundDuration));
-    member.queue_time_ = std::max(member.slice_end_time_, now - from_seconds(head_start_s));
-  }
+  member.queue_time_ = std::min(member.queue_time_, now);
   waiting_.emplace(Position(member.queue_time_, member.sequence_), &member);
   member.handle_admission_change();
+}
+
+void AdmissionQueue::dequeue_member(const Member& member) {
+  waiting_.erase({member.queue_time_, member.sequence_});
+  newcomers_.erase(get_newcomer_rank(member));
+}
+
+AdmissionQueue::NewcomerRank AdmissionQueue::get_newcomer_rank(const Member& member) {
+  return {member.is_file_small_, {member.queue_time_, member.sequence_}};
 }
 
 void AdmissionQueue::preempt_member(TimePoint now, Member& member) {
@@ -83,7 +82,7 @@ void AdmissionQueue::preempt_member(TimePoint now, Member& member) {
     member.queue_time_ = kNever;
     member.slice_end_time_ = now;
   }
-  enqueue_member(now, member, kHeadStartShare);
+  enqueue_member(now, member);
   request_bypass(now, member);
 }
 
@@ -132,7 +131,10 @@ void AdmissionQueue::process(TimePoint now) {
     interval_start_time_ = now;
   }
   while (!waiting_.empty() && get_sending_count() < get_pool_limit()) {
-    admit_member(now, *waiting_.begin()->second);
+    // A truck with little to send passes those with a backlog, but cannot starve them.
+    const bool admits_newcomer = std::exchange(is_newcomer_next_, !is_newcomer_next_);
+    admit_member(now, admits_newcomer && !newcomers_.empty() ? *newcomers_.rbegin()->second
+                                                             : *waiting_.begin()->second);
   }
 }
 
@@ -149,7 +151,7 @@ void AdmissionQueue::end_time_slices(TimePoint now) {
       return nullptr;
     return admitted_.begin()->second;
   };
-  while (2 * bypassing_.size() > limit + 1) {
+  while (bypassing_.size() > limit / 2 + 1) {
     Member& lowest = *bypassing_.begin()->second;
     end_bypass(lowest);
     lowest.handle_admission_change();

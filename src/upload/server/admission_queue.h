@@ -49,13 +49,14 @@ class AdmissionQueue {
     TimePoint bypass_time_ = kNever;    // Since when its urgent uploads have bypassed the queue.
     std::optional<Priority> priority_;  // The highest of its uploads, if it has any.
     State state_ = State::kAbsent;
+    bool is_file_small_ = false;
   };
 
   // The thread's CPU time never limits the admitted pools to fewer than `min_pool_count`.
   explicit AdmissionQueue(std::size_t min_pool_count) : limit_(min_pool_count) {}
 
   // `priority` is the highest of the member's uploads, or nullopt if it has none. A member that
-  // starts to wait with only a small file enters the queue further ahead.
+  // starts to wait with only a small file precedes other newcomers.
   void set_demand(TimePoint now, Member& member, std::optional<Priority> priority,
                   bool is_file_small = false);
   void remove_member(Member& member);
@@ -73,18 +74,21 @@ class AdmissionQueue {
 
  private:
   using Position = std::pair<TimePoint, std::uint64_t>;  // With Member::sequence_.
+  using NewcomerRank = std::pair<bool, Position>;
   using BypassRank = std::pair<Priority, Position>;
 
   [[nodiscard]] std::size_t get_sending_count() const {
     return admitted_.size() + bypassing_.size();
   }
   void admit_member(TimePoint now, Member& member);
-  void enqueue_member(TimePoint now, Member& member, double head_start_share);
+  void enqueue_member(TimePoint now, Member& member);
+  void dequeue_member(const Member& member);
   void preempt_member(TimePoint now, Member& member);
   void request_bypass(TimePoint now, Member& member);
   void end_bypass(Member& member);
   void set_linger_end_time(Member& member, TimePoint time);
   void end_time_slices(TimePoint now);
+  static NewcomerRank get_newcomer_rank(const Member& member);
   static BypassRank get_bypass_rank(const Member& member);
 
   AdmissionLimit limit_;
@@ -93,6 +97,9 @@ class AdmissionQueue {
   absl::btree_map<Position, Member*> waiting_;      // In the order of admission.
   absl::btree_map<BypassRank, Member*> bypassing_;  // A subset of waiting_.
   absl::btree_map<Position, Member*> lingering_;    // By the end of their lingering.
+  // The waiting pools without a slice in the last round. The last gets every second admission.
+  absl::btree_map<NewcomerRank, Member*> newcomers_;
+  bool is_newcomer_next_ = false;
   std::uint64_t last_sequence_ = 0;
   std::uint64_t preemption_count_ = 0;
   double due_admission_count_ = 0;  // That the round needs, beyond those that have happened.

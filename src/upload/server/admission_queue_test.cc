@@ -106,14 +106,17 @@ TEST_F(AdmissionQueueTest, UrgentPoolsGetHalfOfTheLimitByPriority) {
   EXPECT_LT(longest_wait_, 65s);  // 1,000 pools share 50 slices of 3 s.
 }
 
-TEST_F(AdmissionQueueTest, ASmallFileIsAdmittedBeforeEarlierLargeOnes) {
-  queue_.set_max_pool_count(1);
-  add_pools(4);
-  run_for(1s);
+TEST_F(AdmissionQueueTest, EverySecondAdmissionGoesToTheLatestNewcomerAndFirstToASmallFile) {
+  queue_.set_max_pool_count(0);
+  add_pools(3);
   add_pools(1, 0, /*is_file_small=*/true);
-  queue_.remove_member(pools_[0]);
-  queue_.process(now_);
-  EXPECT_TRUE(pools_.back().is_admitted());
+  add_pools(3);
+  for (const std::size_t index : {0, 3, 1, 6, 2, 5, 4}) {
+    ASSERT_FALSE(pools_[index].is_admitted());
+    queue_.set_max_pool_count(count_pools(0) + 1);
+    queue_.process(now_);
+    EXPECT_TRUE(pools_[index].is_admitted()) << index;
+  }
 }
 
 TEST_F(AdmissionQueueTest, APoolKeepsItsPositionWithoutAnUpload) {

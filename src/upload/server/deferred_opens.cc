@@ -41,6 +41,11 @@ std::vector<DeferredOpens::Message> DeferredOpens::take_messages(std::uint32_t m
   return messages;
 }
 
+std::size_t DeferredOpens::count_handles() const {
+  return std::ranges::count_if(
+      messages_, [this](const Message& message) { return find_open(message.handle) == &message; });
+}
+
 std::optional<Priority> DeferredOpens::find_highest_priority() const {
   if (messages_.empty()) return std::nullopt;
   return std::ranges::max_element(messages_, {}, &Message::priority)->priority;

@@ -33,6 +33,7 @@ class DeferredOpens {
   std::vector<Message> take_messages(std::uint32_t min_priority);
 
   [[nodiscard]] bool has_handle(Handle handle) const { return find_open(handle) != nullptr; }
+  [[nodiscard]] std::size_t count_handles() const;
   [[nodiscard]] std::optional<Priority> find_highest_priority() const;
 
  private:

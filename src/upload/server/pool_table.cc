@@ -73,6 +73,7 @@ class PoolTable::Implementation {
     UploadCounters counters = context_.counters;
     counters.reassembly_bytes = context_.budget.buffered_bytes;
     counters.waiting_pool_count = context_.admission.get_waiting_count();
+    if (counters.waiting_pool_count > 0) counters.open_upload_count += count_deferred_uploads();
     counters.admitted_pool_limit = context_.admission.get_pool_limit();
     counters.preemption_count = context_.admission.get_preemption_count();
     return counters;
@@ -155,6 +156,15 @@ class PoolTable::Implementation {
 
   [[nodiscard]] TimePoint get_linger_deadline() const {
     return lingering_sessions_.empty() ? kNever : lingering_sessions_.front().deadline;
+  }
+
+  // Their trucks have opened them.
+  [[nodiscard]] std::size_t count_deferred_uploads() const {
+    std::size_t count = 0;
+    for (const auto& [name, truck] : trucks_) {
+      for (const auto& [pool_id, pool] : truck.pools) count += pool->count_deferred_uploads();
+    }
+    return count;
   }
 
   void poll_draining_pools(TimePoint now) {

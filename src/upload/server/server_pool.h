@@ -64,6 +64,9 @@ class ServerPool final : public std::enable_shared_from_this<ServerPool>,
   void remove_session(SessionId id);
   [[nodiscard]] std::size_t get_session_count() const { return sessions_.size(); }
   [[nodiscard]] bool has_spare_session() const { return sessions_.size() > 1 && entries_.empty(); }
+  [[nodiscard]] std::size_t count_deferred_uploads() const {
+    return deferred_opens_.count_handles();
+  }
   [[nodiscard]] SessionId get_oldest_session() const { return sessions_.front().id; }
 
   // Precondition: the session was added.
