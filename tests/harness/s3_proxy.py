@@ -1,5 +1,6 @@
 """An HTTP proxy before a real S3 server, so that a test can act between two of its requests."""
 
+import contextlib
 import http.client
 import http.server
 import threading
@@ -32,7 +33,9 @@ class S3Proxy:
                 content = ACCESS_DENIED
                 if not proxy.is_denied(self.command, self.path):
                     connection = http.client.HTTPConnection(target.address)
-                    connection.request(self.command, self.path, body, dict(self.headers))
+                    # The server refuses a conditional PUT before it has read the body.
+                    with contextlib.suppress(BrokenPipeError, ConnectionResetError):
+                        connection.request(self.command, self.path, body, dict(self.headers))
                     response = connection.getresponse()
                     status, headers, content = (response.status, response.getheaders(),
                                                 response.read())

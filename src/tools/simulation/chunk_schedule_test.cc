@@ -126,6 +126,17 @@ TEST_F(ChunkScheduleTest, TruckContinuesWhileTheNextServerRestoresTheChunksOfAWi
   ASSERT_TRUE(cluster_.start_server(entry_));
 }
 
+TEST_F(ChunkScheduleTest, NextServerResumesAfterTheStagedBytesOfOneThatIsStillRunning) {
+  upload_until(500'000);
+  cluster_.run_for(600ms);
+  cluster_.set_reachable_by_trucks(entry_, false);
+  ASSERT_TRUE(wait_for_uploads());
+  cluster_.set_reachable_by_trucks(entry_, true);
+  EXPECT_EQ(get_counters(next_).chunked_byte_count + get_counters(other_).chunked_byte_count,
+            2'000'000U - count_written_bytes(entry_));
+  EXPECT_EQ(count_replicated_bytes(ReplicationCause::kResumed), 0U);
+}
+
 TEST_F(ChunkScheduleTest, ReplicasExportTheChunksOfAServerThatWasWipedAfterTheCompletion) {
   cluster_.get_archive().get_conditions().refused_key_part = "truck-0/";
   ASSERT_TRUE(upload_file(file_));

@@ -143,23 +143,23 @@ void DurabilityChecker::check_dropped_copy(std::size_t server_index,
 
 void DurabilityChecker::check_deleted_chunk(const ArchivedObject& object) {
   const std::optional<ArchivedChunk> chunk = decode_chunk(world_.get_files(), object);
-  if (!chunk || may_be_removed(chunk->key, chunk->ordinal) ||
-      may_be_removed_before_open(chunk->key, chunk->ordinal)) {
-    return;
-  }
-  // The chunks have stood in for a second disk's copy.
-  if (std::ranges::count(evictions_[chunk->key], kChunkHolderIndex, &Eviction::server_index) == 0) {
-    world_.get_history().copy_losses.push_back({{world_.get_time()}, to_version(chunk->key)});
-    evictions_[chunk->key].push_back({kChunkHolderIndex, UINT64_MAX});
-  }
+  if (!chunk) return;
+  const upload::VersionKey& key = chunk->key;
   // The Seal of a fork may select a shorter content.
-  const std::uint64_t size = world_.get_files().is_forked(chunk->key) ? 0 : chunk->end_offset;
-  if (std::ranges::none_of(
-          cluster_.get_archive().find_objects(chunk->key, size),
-          [](const auto* other) { return other->is_present() || other->is_damaged; })) {
+  const std::uint64_t size = world_.get_files().is_forked(key) ? 0 : chunk->end_offset;
+  const auto is_replacement = [](const ArchivedObject* other) {
+    return other->is_present() || other->is_damaged;
+  };
+  if (std::ranges::any_of(cluster_.get_archive().find_objects(key, size), is_replacement)) {
+    // The chunks have stood in for a second disk's copy.
+    if (std::ranges::count(evictions_[key], kChunkHolderIndex, &Eviction::server_index) > 0) return;
+    world_.get_history().copy_losses.push_back({{world_.get_time()}, to_version(key)});
+    evictions_[key].push_back({kChunkHolderIndex, UINT64_MAX});
+  } else if (!may_be_removed(key, chunk->ordinal) &&
+             !may_be_removed_before_open(key, chunk->ordinal)) {
     world_.report_violation(
         fmt::format("P8: chunk {} of {} was deleted, but no object has its bytes", object.key,
-                    describe_key(chunk->key)));
+                    describe_key(key)));
   }
 }
 

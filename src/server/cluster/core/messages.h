@@ -159,10 +159,13 @@ struct WriteStatus {
   // Only for a stager, whose held_size includes staged bytes, and for a witness.
   bool is_stageable = false;               // The version has no bytes but this attempt's chunks.
   std::optional<Sha256State> chunk_state;  // Of the attempt's durable ChunkRecord.
+  // The truck has moved to another entry server. A stager then asks for a chunk, once, and the
+  // witness on its server reports that the chunk is not recorded yet.
+  bool needs_chunk = false;
   HAUL_FIELDS(request_number, sent_offset, standing, phase, held_size, accepted_size, released_size,
               required_size, prefix_digest, hash_state, seal, removal_count, is_repairing, refusal,
               appended_state, is_unrepairable, outranking_epoch, awaits_quorum, is_only_fenced,
-              is_id_unknown, is_stageable, chunk_state)
+              is_id_unknown, is_stageable, chunk_state, needs_chunk)
 };
 
 // The replica has read back this much of its copy. Until it has read all, it completes no attempt

@@ -8,7 +8,7 @@ bool try_read_chunks(Context& context, const ReadRequest& request, const UploadS
                      Callback<ReadResult> callback) {
   const storage::ChunkSet* chunks = state.find_chunks();
   if (chunks == nullptr || request.offset >= chunks->get_size() ||
-      chunks->attempt <= request.removed_attempt ||
+      request.offset < chunks->deleted_size || chunks->attempt <= request.removed_attempt ||
       (request.seal && !chunks->matches_seal(*request.seal))) {
     return false;
   }

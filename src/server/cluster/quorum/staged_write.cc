@@ -6,6 +6,14 @@
 #include "server/cluster/core/wall_clocks.h"
 
 namespace haul::cluster {
+namespace {
+
+// For the status of the third replica, and for the last chunk of the previous entry server. The
+// truck would otherwise send up to ChunkLimits::chunk_interval again.
+constexpr Duration kStatusTimeout = 100ms;
+constexpr Duration kLastChunkTimeout = 700ms;
+
+}  // namespace
 
 std::size_t find_own_rank(const Context& context, const std::string& truck) {
   const ServerList& servers = context.placement->get_replicas(truck).servers;
@@ -55,9 +63,22 @@ void StagedWrite::send_record(const Sha256State& state) {
   stream_.chunk_record = {state, estimate_save_unix_seconds(context_)};
 }
 
+bool StagedWrite::awaits_previous_stager() const {
+  const Duration waiting_time = context_.now - start_time_;
+  if (quorum_.get_highest(&WriteStatus::needs_chunk)) return waiting_time < kLastChunkTimeout;
+  const auto has_record = [](const WriteStatus& status) { return status.chunk_state.has_value(); };
+  const ServerList& servers = context_.placement->get_replicas(stream_.opening.key.truck).servers;
+  for (std::size_t rank = 0; rank < servers.size(); ++rank) {
+    if (!quorum_.get_status(rank) && !context_.is_silent(servers[rank]))
+      return waiting_time < kStatusTimeout && quorum_.count_statuses(has_record) > 0;
+  }
+  return false;
+}
+
 std::optional<Sha256State> StagedWrite::try_open() {
   const std::optional<WriteStatus>& own_status = get_own_status();
-  if (!own_status || quorum_.find_commit() == nullptr) return std::nullopt;
+  if (!own_status || quorum_.find_commit() == nullptr || awaits_previous_stager())
+    return std::nullopt;
   Sha256State recorded_state;
   for (std::size_t rank = 0; rank < kReplicaCount; ++rank) {
     const std::optional<WriteStatus>& status = quorum_.get_status(rank);
@@ -93,7 +114,8 @@ void StagedWrite::advance_write(bool should_flush) {
 
   // The listing overlaps the last record, and the round trip in which an agent sends its Seal.
   const std::uint64_t file_size = stream_.opening.expected_size;
-  writer_->send_requests(staged_size == end_offset && (should_flush || end_offset == file_size));
+  writer_->send_requests((own_status && own_status->needs_chunk) ||
+                         (staged_size == end_offset && (should_flush || end_offset == file_size)));
   if (writer_->get_written_state().byte_count == file_size) {
     writer_->request_check(file_size);
     writer_->send_requests(/*should_flush=*/false);

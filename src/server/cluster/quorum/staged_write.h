@@ -44,6 +44,7 @@ class StagedWrite {
 
  private:
   [[nodiscard]] const std::optional<WriteStatus>& get_own_status() const;
+  [[nodiscard]] bool awaits_previous_stager() const;
   void send_record(const Sha256State& state);
 
   Context& context_;
@@ -52,6 +53,7 @@ class StagedWrite {
   const WriteQuorum& quorum_;
   std::function<void()> handle_change_;
   std::shared_ptr<ChunkWriter> writer_;  // Null until it is open.
+  const TimePoint start_time_ = context_.now;
   bool is_attempt_recorded_ = false;
   std::uint64_t committed_size_ = 0;
 };

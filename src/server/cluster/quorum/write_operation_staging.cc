@@ -104,6 +104,11 @@ void WriteOperation::fall_back(ReplicationCause cause) {
                        /*should_reopen=*/true);
   }
   resources_.chunk_admission.exclude_version(stream_.opening.key, cause);
+  // The truck may have moved to another server, whose Seal must not make this one copy the bytes.
+  if (cause == ReplicationCause::kResumed && phase_ == Phase::kAppending) {
+    return fail_writer({ErrorCause::kUnavailable, "another writer has changed the upload"},
+                       /*should_reopen=*/true);
+  }
   if (cause != ReplicationCause::kArchive) fallback_ticket_.reset();
   staged_->release_stream();
   staged_.reset();

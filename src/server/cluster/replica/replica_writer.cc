@@ -295,6 +295,15 @@ void ReplicaWriter::apply_request(WriteRequest& request) {
   if (request.seal && !seal_) seal_ = request.seal;
 }
 
+void ReplicaWriter::take_over_staging(ReplicaWriter& other) {
+  if (role_ != WriteRole::kWitness || other.role_ != WriteRole::kStager ||
+      attempt_state_.latest_attempt != other.attempt_state_.latest_attempt) {
+    return;
+  }
+  needs_chunk_ = other.needs_chunk_ = true;
+  other.mark_changed();
+}
+
 void ReplicaWriter::store_chunk_record(const ChunkRecord& record) {
   const storage::Attempt& attempt = attempt_state_.latest_attempt;
   if (record_.state.is_stopped(attempt) || !is_stageable(record_, attempt)) return;
@@ -558,7 +567,9 @@ void ReplicaWriter::describe_prefix(WriteStatus& status) const {
   }
 }
 
-void ReplicaWriter::describe_chunks(WriteStatus& status) const {
+void ReplicaWriter::describe_chunks(WriteStatus& status) {
+  status.needs_chunk = needs_chunk_ && record_.has_staged_bytes();
+  needs_chunk_ = status.needs_chunk && role_ == WriteRole::kWitness;
   status.is_stageable = is_loaded_ && is_stageable(record_, attempt_state_.latest_attempt);
   if (status.is_stageable && status.phase == AttemptPhase::kOpen &&
       !record_.state.chunk_sets.empty()) {

@@ -25,6 +25,8 @@ class ReplicaWriter : public std::enable_shared_from_this<ReplicaWriter> {
 
   void load_record();
   void handle_request(WriteRequest request);
+  // For each other writer of the version, when this one starts.
+  void take_over_staging(ReplicaWriter& other);
   // The store's observer.
   void handle_record(const storage::UploadRecord& record);
   // For each of changed_writers. Returns true if it was the last status.
@@ -73,7 +75,7 @@ class ReplicaWriter : public std::enable_shared_from_this<ReplicaWriter> {
   [[nodiscard]] std::uint64_t get_accepted_size() const;
   [[nodiscard]] bool has_sealed_bytes(const upload::Seal& seal) const;
   void describe_prefix(WriteStatus& status) const;
-  void describe_chunks(WriteStatus& status) const;
+  void describe_chunks(WriteStatus& status);
 
   Services& services_;
   Context& context_;
@@ -98,6 +100,7 @@ class ReplicaWriter : public std::enable_shared_from_this<ReplicaWriter> {
   bool is_storing_attempt_ = false;
   bool is_reading_name_ = false;
   bool is_adopting_ = false;
+  bool needs_chunk_ = false;  // See WriteStatus.
 
   std::unique_ptr<storage::CopyWriter> writer_;
   std::uint64_t writer_number_ = 0;

@@ -15,7 +15,9 @@ void ReplicaWriters::handle_request(ServerId sender, OperationId operation_id,
     }
     auto writer =
         std::make_shared<ReplicaWriter>(services_, sender, operation_id, *request.opening);
-    writers_by_key_[writer->get_key()].push_back(writer.get());
+    auto& version_writers = writers_by_key_[writer->get_key()];
+    for (ReplicaWriter* other : version_writers) writer->take_over_staging(*other);
+    version_writers.push_back(writer.get());
     writer->load_record();
     position = writers_.emplace(std::pair(sender, operation_id), std::move(writer)).first;
   }
