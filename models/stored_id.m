@@ -72,7 +72,7 @@ ruleset s: Server do alias server: servers[s] do
   end;
 
   rule "catch up from all other servers"
-    !server.is_current & server.has_next_map = is_fenced & forall t: Server do servers[t].has_next_map = is_fenced end
+    !server.is_current & may_commit(s) & forall t: Server do servers[t].has_next_map = is_fenced end
   ==> begin
     for t: Server do merge(s, t); end;
     server.is_current := true;

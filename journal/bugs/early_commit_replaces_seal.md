@@ -1,14 +1,36 @@
-# Restored agent state can replace a Seal that only unreachable replicas have (open)
+# Restored agent state replaces a Seal that only unreachable replicas have
 
 **Found by** reading, during [the fix for cataloged Seals](reused_id_replaces_cataloged_seal.md).
 
 **How it shows.** Two replicas complete a file, the third misses its Seal, and the two go down. The agent's state is then restored from before the completion, and the file with it, which now has
 other bytes after the recorded prefix. The third replica and an unmerged new one complete it under the same id. The later Seal wins the merge, so the earlier content is no longer listed.
-By the code, a pair of which one has an old disk and the other missed the Seal does the same, as in 0.2.1.
+A pair of which one has an old disk and the other missed the Seal does the same, as in 0.2.1. So do two current replicas with an old map, after an early commit.
 
-**Cause.** `select_seal()` assumes that two replicas without a Seal rule out an earlier completion. That needs two current ones, and writes do not wait for those.
+**Cause.** `select_seal()` assumes that two replicas without a Seal rule out an earlier completion. That is a query, and writes did not need a query's evidence.
 
-**Why it is not fixed.** Such a pair could refuse every id from an agent's state. But each file that is in flight opens in that way after it has taken a new epoch, so it would wait for the outage's end,
-or repeat under a new id. A fix needs the agent to say that this process drew the id, and a choice for agents of 0.2.1.
+**Fix.** An Open of a stored id (`ingest::IdOrigin`) needs two current replicas, or all three if none is early, and a confirmed map. If two replicas could commit for 3 s without that proof, the entry server
+reports a mismatch, and the agent starts a new version under a new id, which needs no proof. An agent says which ids its process has drawn (`has_own_id`), so its files in flight keep theirs.
+Three further paths admitted an id:
 
-**Test.** The expected failure `SevenServerTest.AnEarlyCommitOfRestoredAgentStateKeepsTheFirstSeal`.
+| Path | Now |
+|---|---|
+| The replies have two Seals, and Opened shows the higher, uncommitted one | A new id |
+| The Opened that asks for a new epoch, which a superseded record accepts | A stored id gets the mismatch instead |
+| The agent accepts an Opened with a Seal before it knows its own, and opens again beside replicas that lack it | The client keeps that Seal for the whole upload |
+
+| Rejected | Why |
+|---|---|
+| A stored id waits for the proof | A restarted agent's logs would stop for the whole outage, and so would the later files of their names |
+| A reply with the agent's own Seal is a proof | It may be an uncommitted one, which a second restore brings back (`SEAL_IS_NO_PROOF`). It would have spared a saved file its second version |
+| A new id without the 3 s | In an ordinary handoff or restart, a stale replica often answers before the current ones |
+| Only two current replicas are a proof | After a reboot of all servers, files would restart because a merge takes longer than 3 s |
+| The voters' highest epoch shows restored state | Not a backup from within the last run |
+
+**Costs.** While a truck lacks two current replicas and one is down, each start of its agent sends the unfinished files and followed logs again as new versions, and their earlier prefixes stay as partial ones.
+A file whose completion the agent has missed then has two versions. An agent of 0.2.1 does the same after it takes a new epoch.
+
+**Not covered.** An agent of 0.2.1 lacks the client's rule of the third path. If its state is unwritable, it derives the same id again and waits for the proof. Two agents that run at once with copies of one state
+each count a shared id as their own.
+
+**Tests.** `models/stored_id.m`, `StoredIdTest`, `SourceTest.AStoredSealStillCountsAfterAnOpenedWithoutIt` and `AgentTest.AnIdIsStoredOnlyAfterARestart`. The model's first draft let the new replica
+merge before the fence, which the code does not.

@@ -14,7 +14,7 @@ an Opened. Agents of 0.2.1 send both. That gives three origins (`ingest::IdOrigi
 | Origin | Replica |
 |---|---|
 | New | Admits it without a lookup if its ordinal is above the root's, and notes the root's number in the state |
-| Own: derived, a stream's, or accepted earlier in this run | As before |
+| Own: derived, a stream's, or drawn or accepted earlier in this run | As before |
 | Stored | Needs a Seal in its record, that note for its own root, or a lookup |
 
 The pass that follows each root renews the note of every unfinished record, so a restarted agent resumes while the archive is down. If a stored id has no proof and two current
@@ -30,6 +30,6 @@ It would repeat a file whose completion the agent missed over a day ago, so the 
 | Check at the Seal, where a derived id shows | A followed log would need a new id after its bytes have left the truck |
 
 **What waits for the archive,** if the truck's filters are not in memory either: a file that may be saved; a resumed one if the archive failed between a root and its pass,
-or if it first opened below the root's ordinal during the outage; and the files of an agent of 0.2.1 whose state is unwritable, which derives its ids and cannot say so (`has_derived_id`).
+or if it first opened below the root's ordinal during the outage; and the files of an agent of 0.2.1 whose state is unwritable, which derives its ids and cannot say so (`has_own_id`).
 
 **Tests.** `models/reused_id.m`, `CatalogedSealTest`, `CatalogTest.EachRootRenewsTheProofThatAnUnfinishedUploadHasNoSeal`, and `test_restored_agent_keeps_a_cataloged_version_while_the_archive_is_down`.

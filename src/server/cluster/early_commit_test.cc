@@ -1,5 +1,4 @@
 // Commits with two replicas down, the voters behind them, and restarts that resume.
-#include <gtest/gtest-spi.h>
 #include <gtest/gtest.h>
 
 #include <algorithm>
@@ -86,24 +85,6 @@ TEST_F(SevenServerTest, AnUnseenTombstoneDoesNotCoverAnEarlyCommit) {
   cluster_.isolate_servers({});
   ASSERT_TRUE(cluster_.run_handoff());
   EXPECT_TRUE(is_content(cluster_.read_file(third_, file_), file_));
-}
-
-// An expected failure; see journal/bugs/early_commit_replaces_seal.md.
-TEST_F(SevenServerTest, AnEarlyCommitOfRestoredAgentStateKeepsTheFirstSeal) {
-  const Ordinal old_attempt = make_attempt(reserve_epoch(first_));
-  cluster_.isolate_servers({first_});
-  ASSERT_TRUE(cluster_.upload_file(second_, file_, old_attempt).is_completed);
-  start_early_handoff();
-  TestFile other = make_test_file("other", 10'000, 2);
-  other.key = file_.key;
-  const ingest::WriterId writer = cluster_.send_request(
-      first_, ingest::OpenRequest{.key = other.key,
-                                  .ordinal = make_attempt(reserve_epoch(first_)),
-                                  .checks_order = true,
-                                  .id_origin = ingest::IdOrigin::kStored});
-  cluster_.append_range(writer, other, 0, other.seal.size);
-  cluster_.run_for(2s);
-  EXPECT_NONFATAL_FAILURE(EXPECT_FALSE(cluster_.get_log(writer).is_completed), "is_completed");
 }
 
 TEST_F(SevenServerTest, TwoReplicasWithTheOldMapAnswerNothing) {
@@ -193,6 +174,114 @@ TEST_F(SevenServerTest, AnOldHostIsNotResumedAfterAnotherHasRun) {
   cluster_.run_for(5s);
   EXPECT_FALSE(is_current(first_));
   EXPECT_TRUE(has_error(cluster_.read_file(second_, file_), ErrorCause::kUnavailable));
+}
+
+// See models/stored_id.m.
+class StoredIdTest : public SevenServerTest {
+ protected:
+  StoredIdTest() { other_.key = file_.key; }
+
+  // As an agent does, which sends its bytes and Seal only if Opened has no other Seal.
+  WriterLog resume_file(std::size_t entry, const TestFile& file, Ordinal ordinal,
+                        ingest::IdOrigin origin = ingest::IdOrigin::kStored) {
+    const ingest::WriterId writer =
+        cluster_.send_request(entry, ingest::OpenRequest{.key = file.key,
+                                                         .ordinal = ordinal,
+                                                         .expected_size = file.seal.size,
+                                                         .checks_order = true,
+                                                         .id_origin = origin});
+    const WriterLog& log = cluster_.get_log(writer);
+    cluster_.run_until([&] { return log.opened || log.failure; });
+    if (!log.failure && log.opened && log.opened->seal.value_or(file.seal) == file.seal) {
+      cluster_.append_range(writer, file, log.opened->resume_offset, file.seal.size);
+      cluster_.run_until([&] { return log.is_completed || log.failure; });
+    }
+    return log;
+  }
+  static bool needs_new_id(const WriterLog& log) {
+    return !log.opened && log.failure && log.failure->error.cause == ErrorCause::kContentMismatch;
+  }
+  void complete_without_first_replica() {
+    cluster_.isolate_servers({first_});
+    ASSERT_TRUE(cluster_.upload_file(second_, file_, old_attempt_).is_completed);
+  }
+
+  const Ordinal old_attempt_ = make_attempt(reserve_epoch(first_));
+  TestFile other_ = make_test_file("other", 10'000, 2);  // With the key of `file_`.
+};
+
+TEST_F(StoredIdTest, AnEarlyCommitOfRestoredAgentStateKeepsTheFirstSeal) {
+  complete_without_first_replica();
+  start_early_handoff();
+  const Ordinal new_attempt = make_attempt(reserve_epoch(first_));
+  const TimePoint start_time = cluster_.get_time();
+  EXPECT_TRUE(needs_new_id(resume_file(first_, other_, new_attempt)));
+  other_.key.upload_id = {1};
+  EXPECT_TRUE(resume_file(first_, other_, new_attempt, ingest::IdOrigin::kNew).is_completed);
+  EXPECT_LT(cluster_.get_time() - start_time, 4s);
+  cluster_.isolate_servers({});
+  ASSERT_TRUE(cluster_.run_handoff());
+  EXPECT_TRUE(is_content(cluster_.read_file(third_, file_), file_));
+  EXPECT_TRUE(is_content(cluster_.read_file(third_, other_), other_));
+}
+
+TEST_F(StoredIdTest, TheRequestForANewEpochAdmitsNoId) {
+  complete_without_first_replica();
+  start_early_handoff();
+  EXPECT_TRUE(needs_new_id(resume_file(first_, other_, old_attempt_)));
+}
+
+TEST_F(StoredIdTest, AnOldDiskAndAReplicaThatMissedTheSealAdmitNoId) {
+  const auto backup = cluster_.get_disk(second_).take_snapshot();
+  complete_without_first_replica();
+  restore_disk(second_, *backup);
+  cluster_.isolate_servers({third_});
+  cluster_.start_server(second_);
+  cluster_.run_for(2s);
+  EXPECT_TRUE(needs_new_id(resume_file(first_, other_, make_attempt(reserve_epoch(first_)))));
+  cluster_.isolate_servers({});
+  ASSERT_TRUE(cluster_.wait_for_catch_up(second_));
+  EXPECT_TRUE(is_content(cluster_.read_file(first_, file_), file_));
+}
+
+TEST_F(StoredIdTest, TwoReplicasWithTheOldMapAdmitNoId) {
+  start_early_handoff();
+  ASSERT_TRUE(
+      cluster_.upload_file(first_, file_, make_attempt(reserve_epoch(first_))).is_completed);
+  EXPECT_TRUE(needs_new_id(resume_file(second_, other_, make_attempt(reserve_epoch(first_)))));
+}
+
+TEST_F(StoredIdTest, ReplicasWithDifferentSealsAdmitNoId) {
+  cluster_.isolate_servers({third_});
+  ASSERT_TRUE(cluster_.merge_state(first_, file_.key, {.seal = other_.seal}));
+  ASSERT_TRUE(cluster_.merge_state(second_, file_.key, {.seal = file_.seal}));
+  EXPECT_TRUE(needs_new_id(resume_file(first_, file_, old_attempt_)));
+}
+
+TEST_F(StoredIdTest, TwoCurrentReplicasAndTheVotersAdmitAnId) {
+  ASSERT_EQ(cluster_.upload_prefix(first_, file_, 10'000, old_attempt_).committed_offset, 10'000U);
+  cluster_.cut_power(third_);
+  const TimePoint start_time = cluster_.get_time();
+  const WriterLog log = resume_file(first_, file_, old_attempt_);
+  ASSERT_TRUE(log.is_completed);
+  EXPECT_EQ(log.opened->committed_offset, 10'000U);
+  EXPECT_LT(cluster_.get_time() - start_time, 500ms);
+}
+
+TEST_F(StoredIdTest, ThreeReplicasAdmitAnIdBeforeTheyAreCurrent) {
+  ASSERT_EQ(cluster_.upload_prefix(first_, file_, 10'000, old_attempt_).committed_offset, 10'000U);
+  cluster_.set_filter([](std::size_t, std::size_t, const PeerMessage& message) {
+    return !std::holds_alternative<ChangesRequest>(message.body);
+  });
+  for (const std::size_t index : {second_, third_}) {
+    cluster_.cut_power(index);
+    cluster_.start_server(index);
+  }
+  cluster_.run_for(2s);
+  const WriterLog log = resume_file(first_, file_, old_attempt_);
+  ASSERT_FALSE(is_current(second_) || is_current(third_));
+  ASSERT_TRUE(log.is_completed);
+  EXPECT_EQ(log.opened->committed_offset, 10'000U);
 }
 
 // Server 3 replaces server 0.

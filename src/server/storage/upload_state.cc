@@ -119,8 +119,8 @@ void normalize_prefixes(std::vector<SyncedPrefix>& prefixes, const Attempt& remo
   prefixes.resize(count);
 }
 
-// Two Seals need restored agent state. The later attempt sent its Seal only after two replicas had
-// shown none, so no truck was told of the earlier one.
+// Two Seals need restored agent state. The later attempt sent its Seal only after current replicas
+// had shown none, so no truck was told of the earlier one. See models/stored_id.m.
 const std::optional<upload::Seal>& select_seal(const UploadState& left, const UploadState& right) {
   const auto get_rank = [](const UploadState& state) {
     Attempt highest;

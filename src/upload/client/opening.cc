@@ -49,23 +49,23 @@ void Opening::attach_connection(Connection& connection, const Upload& upload) {
     if (!seal) return;
     return connection.queue_message(SealUpload{handle_, *seal, description.modification_time_ns});
   }
-  connection.queue_message(
-      Open{.handle = handle_,
-           .name = description.name,
-           .upload_id = description.upload_id,
-           .ordinal = upload.ordinal,
-           .should_reserve = !description.supplies_ordinal,
-           .priority = priority_,
-           .expected_size = upload.get_size(),
-           .modification_time_ns = description.modification_time_ns,
-           .known_committed_offset = upload.committed_offset,
-           .seal = upload.get_sendable_seal(),
-           .sends_unchecked_data = !is_content_addressed_ && !may_have_prefix_,
-           .checks_order = upload.needs_order_check(),
-           .recording_start_ns = description.recording_start_ns,
-           .labels = description.labels,
-           .has_derived_id = is_content_addressed_ && upload.needs_order_check(),
-           .staging = select_staging(description)});
+  connection.queue_message(Open{.handle = handle_,
+                                .name = description.name,
+                                .upload_id = description.upload_id,
+                                .ordinal = upload.ordinal,
+                                .should_reserve = !description.supplies_ordinal,
+                                .priority = priority_,
+                                .expected_size = upload.get_size(),
+                                .modification_time_ns = description.modification_time_ns,
+                                .known_committed_offset = upload.committed_offset,
+                                .seal = upload.get_sendable_seal(),
+                                .sends_unchecked_data = !is_content_addressed_ && !may_have_prefix_,
+                                .checks_order = upload.needs_order_check(),
+                                .recording_start_ns = description.recording_start_ns,
+                                .labels = description.labels,
+                                .has_own_id = (is_content_addressed_ || description.has_drawn_id) &&
+                                              upload.needs_order_check(),
+                                .staging = select_staging(description)});
 }
 
 void Opening::update_connections(TimePoint now, const ConnectionPool& pool, const Upload& upload) {
@@ -133,7 +133,8 @@ bool Opening::is_own_prefix(std::uint64_t size, const Upload& upload) const {
 
 Expected<std::optional<Opened>> Opening::check_opening(TimePoint now, Upload& upload) {
   if (state_ == State::kRequested) return std::nullopt;
-  const std::optional<Seal>& stored_seal = opened_.seal;
+  if (opened_.seal) upload.stored_seal = opened_.seal;
+  const std::optional<Seal>& stored_seal = upload.stored_seal;
   if (stored_seal &&
       (upload.seal ? *upload.seal != *stored_seal : upload.available_size > stored_seal->size)) {
     return make_error(ErrorCause::kContentMismatch,
@@ -164,7 +165,7 @@ Expected<std::optional<Opened>> Opening::check_opening(TimePoint now, Upload& up
   time_slice_end_offset_ = upload.available_size;
   if (upload.needs_order_check()) {
     // A stored Seal under a random id is this file's own, whose completion may precede the others.
-    const bool is_saved = stored_seal && !is_content_addressed_;
+    const bool is_saved = opened_.seal && !is_content_addressed_;
     upload.is_order_checked = upload.source->check_order(is_saved ? 0 : opened_.outranking_epoch);
   }
   upload.sent_offset = std::max(upload.sent_offset, opened_.resume_offset);

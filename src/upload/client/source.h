@@ -41,6 +41,8 @@ struct SourceDescription {
   Labels labels;
   // Its bytes cannot be sent again after a failure, so only the deadline ends a temporary one.
   bool is_single_pass = false;
+  // This process has drawn `upload_id`, so no earlier one has sealed it.
+  bool has_drawn_id = false;
 };
 
 // A byte stream that may grow until it has a Seal. Never blocks. All calls, and the ready handler,

@@ -129,6 +129,39 @@ TEST_F(SourceTest, CompletesASealedIdAgainOnlyWithTheSameContent) {
   EXPECT_EQ(events_.back().error.cause, ErrorCause::kContentMismatch);
 }
 
+TEST_F(SourceTest, AStoredSealStillCountsAfterAnOpenedWithoutIt) {
+  start_hosts({make_path(10, 50ms)});
+  const auto source = std::make_shared<GrowingSource>("file");
+  source->description.checks_order = true;
+  enqueue_growing(source, 1000, false);
+  measure_event_delay("file", EventKind::kCommitted);
+  std::optional<Seal>& stored_seal = servers_[0].ingest->contents.begin()->second.seal;
+  for (const std::optional<Seal>& seal : {std::optional(Seal{.size = 5000}), {}}) {
+    kill_server(0);
+    stored_seal = seal;
+    start_server(0);
+    source->append_bytes(1000);
+    measure_event_delay("file", EventKind::kCommitted);
+  }
+  source->finish_content();
+  run_to_end();
+  EXPECT_THAT(events_.back().error.message, HasSubstr("already sealed"));
+  EXPECT_FALSE(stored_seal);
+}
+
+TEST_F(SourceTest, AResumedIdIsStoredUnlessThisProcessHasDrawnIt) {
+  start_hosts({make_path(10, 50ms)});
+  for (const bool has_drawn_id : {false, true}) {
+    const auto source = std::make_shared<GrowingSource>(has_drawn_id ? "drawn" : "stored");
+    source->description.checks_order = source->description.is_resumed = true;
+    source->description.has_drawn_id = has_drawn_id;
+    enqueue_growing(source, 1000);
+    expect_all_saved();
+    EXPECT_EQ(servers_[0].ingest->open_requests.back().id_origin,
+              has_drawn_id ? ingest::IdOrigin::kOwn : ingest::IdOrigin::kStored);
+  }
+}
+
 TEST_F(SourceTest, ASourceThatWaitsForItsDiskDelaysNoOther) {
   start_hosts({make_path(10, 50ms)});
   const auto slow = enqueue_growing("slow", 20'000'000);

@@ -43,6 +43,8 @@ struct Upload {
   // See SourceDescription::checks_order.
   bool is_order_checked = false;
   bool is_attempt_committed = false;
+  // Of any Opened. The replicas that answer a later Open may lack it.
+  std::optional<Seal> stored_seal;
 
   // Lets a check that has started again under a new handle count as progress, within a limit.
   void rewind_check(std::uint64_t size);
@@ -52,7 +54,7 @@ struct Upload {
   [[nodiscard]] std::optional<Seal> get_sendable_seal() const {
     const bool is_held =
         source->get_description().checks_order && !(is_order_checked && is_attempt_committed);
-    return is_held ? std::nullopt : seal;
+    return is_held || (stored_seal && stored_seal != seal) ? std::nullopt : seal;
   }
   [[nodiscard]] std::uint64_t get_size() const {
     return seal ? seal->size : std::max(available_size, source->get_description().expected_size);

@@ -85,11 +85,12 @@ struct Open {
   bool checks_order = false;            // See ingest::OpenRequest.
   std::int64_t recording_start_ns = 0;  // Since 1970; 0 if unknown.
   Labels labels;
-  bool has_derived_id = false;  // Only with `checks_order`, which withholds the Seal that shows it.
+  // Only with `checks_order`: the id is derived from the content, or this process has drawn it.
+  bool has_own_id = false;
   StagingSupport staging = StagingSupport::kUnknown;
   HAUL_FIELDS(handle, name, upload_id, ordinal, should_reserve, priority, expected_size,
               modification_time_ns, known_committed_offset, seal, sends_unchecked_data,
-              checks_order, recording_start_ns, labels, has_derived_id, staging)
+              checks_order, recording_start_ns, labels, has_own_id, staging)
 };
 
 struct AssignOrdinal {

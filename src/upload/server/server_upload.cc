@@ -14,8 +14,7 @@ auto make_append_sink(ServerUpload::Requests& requests) {
 // Only an agent stores ids, and it checks the order until it has accepted an Opened.
 ingest::IdOrigin find_id_origin(const Open& open) {
   if (open.sends_unchecked_data) return ingest::IdOrigin::kNew;
-  return open.checks_order && !open.has_derived_id ? ingest::IdOrigin::kStored
-                                                   : ingest::IdOrigin::kOwn;
+  return open.checks_order && !open.has_own_id ? ingest::IdOrigin::kStored : ingest::IdOrigin::kOwn;
 }
 
 }  // namespace

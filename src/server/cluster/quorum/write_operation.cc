@@ -2,6 +2,7 @@
 
 #include "base/prefetch.h"
 #include "server/cluster/core/wall_clocks.h"
+#include "server/cluster/quorum/map_confirmation.h"
 #include "server/cluster/quorum/read_operation.h"
 
 namespace haul::cluster {
@@ -15,6 +16,9 @@ constexpr Duration kRecoveryInterval = 150ms;
 constexpr Duration kWriteBackTimeout = 3s;
 // After this long without a quorum, an agent is asked for an attempt that can commit early.
 constexpr Duration kNewEpochDelay = 1s;
+// After this long with a quorum but no proof that its stored id is unsealed, an agent takes a new
+// id.
+constexpr Duration kIdProofTimeout = 3s;
 // Reopening cannot speed up replicas that are only slow, so they get this many operation timeouts.
 constexpr int kSlowReplicaTimeoutFactor = 4;
 // Replaces kWriteBackTimeout once the archive has answered, since it then reports only whole
@@ -146,6 +150,8 @@ void WriteOperation::send_requests() {
     followers_.emplace_back(server, request_count, select_role(server));
   }
   quorum_ = WriteQuorum(followers_.size());
+  map_check_ = MapCheck::kIdle;
+  id_check_time_.reset();
   stream_.operation_id = get_id();
   mark_changed();
 }
@@ -207,9 +213,7 @@ void WriteOperation::apply_statuses() {
     return fail_writer(std::move(*error), /*should_reopen=*/true);
   }
   if (phase_ == Phase::kOpening && quorum_.needs_new_id()) {
-    return fail_version(
-        ErrorCause::kContentMismatch,
-        "needs a new upload id, since the archive cannot show that its id is unused");
+    return request_new_id("the archive cannot show that its id is unused");
   }
   std::optional<Error> error;
   if (quorum_.count_statuses([](const WriteStatus& status) {
@@ -235,7 +239,7 @@ void WriteOperation::report_completion() {
 
 void WriteOperation::try_open() {
   const WriteStatus* commit = quorum_.find_commit();
-  if (commit == nullptr) return;
+  if (commit == nullptr || !check_stored_id()) return;
   const std::uint64_t required_size = quorum_.get_highest(&WriteStatus::required_size);
   if (!quorum_.is_completed() &&
       ((commit->held_size < required_size && request_write_back(required_size)) ||
@@ -244,6 +248,51 @@ void WriteOperation::try_open() {
   }
   const std::uint64_t size = required_size > 0 ? commit->held_size : 0;
   report_open(size, size > 0 ? commit->hash_state : Sha256State{});
+}
+
+// A second Seal would replace the first, so a stored id needs the evidence of a query.
+bool WriteOperation::check_stored_id() {
+  if (stream_.opening.id_origin != ingest::IdOrigin::kStored) return true;
+  if (quorum_.has_different_seals()) {
+    request_new_id("its replicas have different Seals");
+    return false;
+  }
+  if (!id_check_time_) id_check_time_ = context_.now;
+  const Duration waiting_time = context_.now - *id_check_time_;
+  if (quorum_.includes_reported_seals()) {
+    const std::size_t current_count = quorum_.count_statuses(
+        [](const WriteStatus& status) { return status.standing.is_current; });
+    if (map_check_ == MapCheck::kSucceeded || current_count == followers_.size() ||
+        !needs_map_confirmation(context_)) {
+      return true;
+    }
+    if (waiting_time >= kThirdReplicaTimeout || count_working_followers() < followers_.size())
+      start_map_check();
+  }
+  if (waiting_time >= kIdProofTimeout)
+    request_new_id("too few current replicas or voters can show that its id is unused");
+  return false;
+}
+
+void WriteOperation::start_map_check() {
+  if (std::exchange(map_check_, MapCheck::kRunning) == MapCheck::kRunning) return;
+  auto handle_result = [&context = context_, id = get_id(),
+                        map_version = context_.get_map_version()](const Expected<>& result) {
+    auto* operation = context.find_operation<WriteOperation>(id);
+    if (operation == nullptr || context.get_map_version() != map_version) return;
+    operation->map_check_ = result ? MapCheck::kSucceeded : MapCheck::kIdle;
+    if (operation->phase_ != Phase::kOpening) return;
+    operation->apply_statuses();
+    operation->mark_changed();
+  };
+  confirm_map(context_, context_.defer_callback(handle_result));
+}
+
+void WriteOperation::request_new_id(std::string_view reason) {
+  fail_writer({ErrorCause::kContentMismatch,
+               fmt::format("{} needs a new upload id, since {}",
+                           storage::describe_upload(stream_.opening.key), reason)},
+              /*should_reopen=*/false);
 }
 
 // Two replicas with a damaged or an old disk among them may lack a commit that the third one has.
@@ -437,8 +486,10 @@ bool WriteOperation::needs_new_epoch() const {
 }
 
 // An agent takes a new epoch if the first Opened of an upload shows a higher one. After any other
-// failure it starts the upload again, with the same id.
+// failure it starts the upload again, with the same id. That Opened must not admit a stored id.
 void WriteOperation::request_new_epoch() {
+  if (stream_.opening.id_origin == ingest::IdOrigin::kStored)
+    return request_new_id("two of its replicas do not answer");
   const bool checks_order = phase_ == Phase::kOpening && stream_.opening.checks_order;
   if (checks_order) {
     send_reply(ingest::OpenedReply{.resume_state = Sha256State{},

@@ -48,11 +48,16 @@ class WriteOperation final : public Operation {
 
  private:
   enum class Phase : std::uint8_t { kOpening, kAppending, kDraining };
+  enum class MapCheck : std::uint8_t { kIdle, kRunning, kSucceeded };
 
   void mark_changed();
   void date_seal();
   void apply_statuses();
   void try_open();
+  // Returns false while the upload id may have a Seal that the statuses lack. May fail the writer.
+  bool check_stored_id();
+  void start_map_check();
+  void request_new_id(std::string_view reason);
   [[nodiscard]] bool has_enough_statuses(std::uint64_t committed_size) const;
   // Returns false if no replica can still reach `size`.
   bool request_write_back(std::uint64_t size);
@@ -102,6 +107,8 @@ class WriteOperation final : public Operation {
   std::uint64_t restored_size_ = 0;  // The highest that report_restore_progress() has sent.
   bool is_changed_ = false;
   bool is_superseded_ = false;  // Other writers have supplied all bytes up to the Seal.
+  MapCheck map_check_ = MapCheck::kIdle;
+  std::optional<TimePoint> id_check_time_;  // When two replicas could first commit a stored id.
   TimePoint progress_time_;
 
   const upload::StagingSupport staging_support_;

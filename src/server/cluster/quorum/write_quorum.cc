@@ -75,6 +75,24 @@ bool WriteQuorum::needs_new_id() const {
   return empty_count < quorum_size && unknown_count + empty_count >= quorum_size;
 }
 
+// Three replicas that are not current together have what each would merge from the others.
+bool WriteQuorum::includes_reported_seals() const {
+  bool has_current_pair = false;
+  std::size_t missing_pair_count = 0;
+  visit_quorums(replica_count_, [&](std::size_t, std::size_t) { ++missing_pair_count; });
+  visit_pairs([&](const WriteStatus& left, const WriteStatus& right) {
+    has_current_pair |= left.standing.is_current && right.standing.is_current;
+    missing_pair_count -= left.standing.is_early || right.standing.is_early ? 0 : 1;
+  });
+  return has_current_pair || missing_pair_count == 0;
+}
+
+bool WriteQuorum::has_different_seals() const {
+  const std::optional<upload::Seal> highest = get_highest(&WriteStatus::seal);
+  return count_statuses(
+             [&](const WriteStatus& status) { return status.seal && status.seal != highest; }) > 0;
+}
+
 std::uint64_t WriteQuorum::get_released_size() const {
   std::uint64_t size = 0;
   visit_pairs([&](const WriteStatus& left, const WriteStatus& right) {

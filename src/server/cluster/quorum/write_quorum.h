@@ -49,6 +49,10 @@ class WriteQuorum {
   [[nodiscard]] bool is_forked() const;
   // Too few replicas admit the upload id, and two current ones show that a new id loses no commit.
   [[nodiscard]] bool needs_new_id() const;
+  // The statuses include each Seal that a truck was told of, unless a later map has committed
+  // early. See models/stored_id.m.
+  [[nodiscard]] bool includes_reported_seals() const;
+  [[nodiscard]] bool has_different_seals() const;
   // The prefix that a quorum has taken out of memory.
   [[nodiscard]] std::uint64_t get_released_size() const;
   // The prefix that a quorum has read back, or no longer needs to. With `is_opening`, the writer

@@ -57,6 +57,17 @@ TEST_F(AgentTest, ResumesAfterAPowerLossWithoutReadingThePrefixAgain) {
   EXPECT_LT(get_ingest().appended_bytes, 31'000'000);
 }
 
+TEST_F(AgentTest, AnIdIsStoredOnlyAfterARestart) {
+  spool_.write_file("video", content_);
+  get_ingest().open_failure = ingest::FailedReply{{ErrorCause::kUnavailable, "no quorum"}};
+  for (const ingest::IdOrigin origin : {ingest::IdOrigin::kOwn, ingest::IdOrigin::kStored}) {
+    start_agent();
+    get_ingest().open_requests.clear();
+    ASSERT_TRUE(run_agent(1min, [&] { return get_ingest().open_requests.size() > 1; }));
+    EXPECT_EQ(get_ingest().open_requests.back().id_origin, origin);
+  }
+}
+
 TEST_F(AgentTest, ResendsFromTheStartIfTheServerHasLostThePrefix) {
   content_ = generate_content(14'000'000);
   start_upload();

@@ -135,7 +135,8 @@ void SpoolSource::prepare_upload(upload::Rank rank, std::int64_t recording_start
                   .opens_at_once = record.is_followed,
                   .rank = rank,
                   .checks_order = true,
-                  .labels = std::move(labels)};
+                  .labels = std::move(labels),
+                  .has_drawn_id = context_.instances.has_drawn_id(record_number_)};
 }
 
 bool SpoolSource::check_order(std::uint64_t outranking_epoch) {
@@ -295,7 +296,9 @@ void SpoolSource::write_record(const Permission& permission, const Sha256State& 
     record.upload_id = derive_upload_id(record.seal.value());
     is_seal_irrevocable_ = true;
   } else if (!record.upload_id) {
-    context_.random.fill_bytes(record.upload_id.emplace());
+    upload::VersionId upload_id{};
+    context_.random.fill_bytes(upload_id);
+    context_.instances.set_drawn_id(record_number_, upload_id);
     store.set_volatile(record_number_, !store.is_writable());
   }
   sync_request_ = store.request_sync([this, permission](const Expected<>& result) {

@@ -88,6 +88,7 @@ void InstanceTable::erase_record(std::uint64_t number) {
   numbers_by_name_.at(name).erase(number);
   followed_numbers_.erase(number);
   unconfirmed_numbers_.erase(number);
+  drawn_id_numbers_.erase(number);
   claims_.erase(number);
   store_.erase_record(number);
   notify_users(name);
@@ -121,7 +122,13 @@ void InstanceTable::reset_record(std::uint64_t number) {
             .is_superseded = record.is_superseded,
             .highest_name_ordinal = record.highest_name_ordinal};
   store_.set_volatile(number, false);
+  drawn_id_numbers_.erase(number);
   discard_ordinal(number);
+}
+
+void InstanceTable::set_drawn_id(std::uint64_t number, const upload::VersionId& upload_id) {
+  store_.edit_record(number).upload_id = upload_id;
+  drawn_id_numbers_.insert(number);
 }
 
 void InstanceTable::claim_record(std::uint64_t number, std::function<void()> change_handler) {

@@ -37,6 +37,11 @@ class InstanceTable {
   void mark_followed(std::uint64_t number);
   // Starts another version of the instance: forgets its id, its content and its ordinal.
   void reset_record(std::uint64_t number);
+  // `upload_id` is random, and this run has just drawn it.
+  void set_drawn_id(std::uint64_t number, const upload::VersionId& upload_id);
+  [[nodiscard]] bool has_drawn_id(std::uint64_t number) const {
+    return drawn_id_numbers_.contains(number);
+  }
 
   // A record has at most one user. `change_handler` runs when the result of get_ordinal() or
   // may_seal() may have changed, and must not call the table.
@@ -102,6 +107,7 @@ class InstanceTable {
   std::set<std::pair<std::string, std::uint64_t>> numbers_by_path_;
   std::set<std::uint64_t> followed_numbers_;
   std::set<std::uint64_t> unconfirmed_numbers_;  // Records of earlier runs that are not superseded.
+  std::set<std::uint64_t> drawn_id_numbers_;
   std::map<std::uint64_t, std::function<void()>> claims_;
   std::set<std::string> outranked_names_;  // Their instances take no ordinal of this epoch.
   std::uint64_t next_number_ = 1;
