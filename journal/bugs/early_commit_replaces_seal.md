@@ -34,3 +34,6 @@ each count a shared id as their own.
 
 **Tests.** `models/stored_id.m`, `StoredIdTest`, `SourceTest.AStoredSealStillCountsAfterAnOpenedWithoutIt` and `AgentTest.AnIdIsStoredOnlyAfterARestart`. The model's first draft let the new replica
 merge before the fence, which the code does not.
+A commit through the archive opens under the same rule, but no test refuses an id there.
+
+**Measured.** One run of `run_outage_audit.py zone-and-server --load-trucks 100` on a loaded machine: the longest gap was 11.6 s, as before, and its 24 restarting agents took 11 new ids in 1,565 files.

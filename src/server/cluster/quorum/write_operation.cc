@@ -16,8 +16,7 @@ constexpr Duration kRecoveryInterval = 150ms;
 constexpr Duration kWriteBackTimeout = 3s;
 // After this long without a quorum, an agent is asked for an attempt that can commit early.
 constexpr Duration kNewEpochDelay = 1s;
-// After this long with a quorum but no proof that its stored id is unsealed, an agent takes a new
-// id.
+// After this long with a quorum but without a proof for its stored id, an agent takes a new id.
 constexpr Duration kIdProofTimeout = 3s;
 // Reopening cannot speed up replicas that are only slow, so they get this many operation timeouts.
 constexpr int kSlowReplicaTimeoutFactor = 4;
@@ -253,6 +252,7 @@ void WriteOperation::try_open() {
 // A second Seal would replace the first, so a stored id needs the evidence of a query.
 bool WriteOperation::check_stored_id() {
   if (stream_.opening.id_origin != ingest::IdOrigin::kStored) return true;
+  if (quorum_.find_commit() == nullptr) return false;
   if (quorum_.has_different_seals()) {
     request_new_id("its replicas have different Seals");
     return false;

@@ -46,7 +46,7 @@ void WriteOperation::advance_staging() {
     return fall_back(*cause);
   if (phase_ == Phase::kOpening) {
     const std::uint64_t recorded_size = quorum_.get_highest(&WriteStatus::required_size);
-    if (!has_enough_statuses(recorded_size)) return;
+    if (!check_stored_id() || !has_enough_statuses(recorded_size)) return;
     const std::optional<Sha256State> resume_state = staged_->try_open();
     if (!resume_state) return;
     report_open(staged_->get_committed_size(), resume_state);
