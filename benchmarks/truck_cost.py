@@ -30,7 +30,7 @@ from harness.testbed import Testbed, get_default_binary  # noqa: E402
 SERVER_HOST = "10.2.0.2"
 PORT = 4450
 TRUCK_CORE_COUNT = 2
-PEERS = ("curl", "rclone")
+PEER_PROGRAMS = {"curl": ("curl", "nginx"), "rclone": ("rclone", "minio")}
 MINIO_KEY = "benchmark"
 
 Hashes = dict[str, str]
@@ -142,7 +142,7 @@ class Dock:
 def measure_upload(system: str, case: Case, source_directory: Path, hashes: Hashes,
                    arguments: argparse.Namespace) -> dict[str, float]:
     processors = sorted(os.sched_getaffinity(0))
-    binary = None if system in PEERS else Path(system).resolve()
+    binary = None if system in PEER_PROGRAMS else Path(system).resolve()
     with tempfile.TemporaryDirectory(dir=source_directory.parent) as scratch, \
             Testbed(Path(scratch), binary) as testbed:
         os.sched_setaffinity(0, processors[TRUCK_CORE_COUNT:])
@@ -199,6 +199,10 @@ def main() -> None:
     if reason := find_missing_namespace_support():
         sys.exit(reason)
     os.environ["PATH"] = SEARCH_PATH
+    for system in arguments.system or []:
+        for program in PEER_PROGRAMS.get(system, ()):
+            if not shutil.which(program):
+                sys.exit(f"--system {system} needs {program} on PATH")
     for name in arguments.case or CASES:
         with tempfile.TemporaryDirectory(dir=arguments.scratch_dir) as directory:
             source_directory = Path(directory, "source")

@@ -118,7 +118,29 @@ A file takes about 18 opens, 18 closes, 16 `fcntl` and 14 `statx` calls. Most op
 Not tried: one open directory for a whole batch of inspections or removals, and running sums in the dispatcher. The first must still
 notice a file system that is mounted on the spool later.
 
+## Batches and paths
+
+`benchmarks/truck_cost.py --case small-files`, three alternating runs on a busy machine. Each row lacks one change.
+
+| Build | CPU-s | Context switches |
+|---|---|---|
+| Before | 4.81, 4.26, 4.22 | 32,000 |
+| All four changes | 3.38, 3.57, 3.62 | 17,000 |
+| Without starting a turn's jobs together, in batches of up to 32 (**kept**) | 4.14, 3.85, 3.73 | 24,000 |
+| Without full paths: one call for a file in the root, and one `openat2` for a directory (**kept**) | 4.11, 4.14, 3.89 | 17,000 |
+| Without a pause of 1 ms in the log's writer (rejected) | 3.57, 3.38, 3.36 | 22,000 |
+| Without a separate lock for posting completions (rejected) | 3.32, 3.22, 3.09 | 17,000 |
+
+Full paths are resolved at each call, so a later mount is still noticed, and no check of a file was removed. The first version deferred the jobs of
+every queue, and so stalled the captures, whose queue has another owner; the simulation caught it. Updating the transfers a fifth as often gave 3.3 to 3.7 s
+against 3.7 to 4.0 but took 25% longer, and mimalloc 3.2 to 3.7. Neither was kept.
+
+A file still takes about 60 system calls, among them four leases and 14 stats, which guard against writers. Workers are half of the
+time, and no function has over 4%. Halving the cost of 0.2.1 would need fewer of those checks.
+
 ## A fast dock
+
+[Segmentation offload](segmentation-offload.md) has since replaced this state.
 
 At 8.4 CPU-seconds per GB on that machine, `sendmmsg` has 55% of the samples: 19% is the receiver's work, which veth charges to the
 sender, and 9% a route lookup for each packet. Nothing was changed. A prototype with segmentation offload on a packet socket halved the

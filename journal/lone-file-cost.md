@@ -47,3 +47,26 @@ The cause was not traced. Limiting the rule to uploads whose expected size is th
 15 kB therefore needs a mode for small queues: one link and no spare until a stall, no early receipts, and no report of a backlog that
 ends within seconds. The first of these spends part of the 2 s failover limit. A day of 900 files was not measured again; by the
 earlier study's extrapolation its 100 files of 1 MB alone cost 1.09 bytes per byte, so 1.10 also needs fewer header bytes there.
+
+## Second round
+
+Three runs each, from the file's arrival until 35 s after it was saved, with one heartbeat; `agent_cost.py --scenario lone-10kB` repeats the method on
+other links. The gains are counted from captures.
+
+| Change | Bytes |
+|---|---|
+| A backlog of at most 64 KiB is reported only once it is 5 s old | Up to 1,900, in the runs where a report fell into the upload |
+| No keepalives on a connection that closes after 30 idle seconds | 360 to 480 |
+| The spare handshakes end with the queue, before their SYN/ACKs are repeated | 120 |
+| Ranges of 3.5 KiB for a file of at most 16 KiB on one multipath connection: three receipts instead of seven | About 900 on the emulated links |
+
+| | Emulated links of 20 Mbit/s | Two unlimited veth links | Target |
+|---|---|---|---|
+| 10 kB before, one run, in which no report fell into the upload | 16,104 | 15,565 | |
+| 10 kB | 15,564; 15,815; 15,754 | 14,875; 14,890; 14,686 | 15,000 |
+| 1 MB, over the builds of this round | 1,084,247; 1,099,844; 1,118,367 | 1,070,846 to 1,071,490 | |
+| A day of 900 files, extrapolated as in the study | 1.13 to 1.16 | 1.11 | 1.10 |
+
+The day misses, because of its files of 1 MB. On the emulated links one costs 5.4% in headers, 1.4% in ACKs, 0.9% in receipts and 0.7% in framing, and the
+worst run sent 3% twice at its end. 1.10 needs 1.06 there. The options are fewer ACKs to an idle server, and the DSS option on only the first segment of a mapping
+(1.4%), which the receiver would now take for a middlebox that strips options. A lone file still pays 460 bytes for a report 10 s after it.
