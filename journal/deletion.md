@@ -37,6 +37,18 @@ so the executor records `cancelled_ballot` once the CANCEL is chosen, and the co
 
 A write reserves its revision first. Otherwise the manifest of a failed `retention set`, which no replica has, could tie with the next successful one and win at a rebuild.
 
+An independent trial lost the archive's reply to a `hold release`. The command failed and `hold list` still showed the hold, but a rebuild then applied the release, and retention
+deleted the file. Reading the code showed a second fault: with an archive, the reservation never reached the replicas, so that tie was possible after all.
+`policy_write.m` has both. A write now commits its reservation, and then a proposal with its content, before its manifest. An operator's read completes any proposal that is ahead.
+
+| Option | Result |
+|---|---|
+| The read writes the old content under a higher revision | It could outrank a change that is running and then succeeds, unless revisions became ballots |
+| The replicas before the archive | A rebuild would take back what a read has shown |
+| The read only reports the doubt | It would stay until an operator acts |
+
+A proposal that reached one replica, which then went down, appears later, as any failed quorum write can.
+
 The system test found that servers stored an estimate for an unknown start, 15 minutes before the end, so a hold with `--until` missed a longer
 recording. The record now says that its start is estimated.
 

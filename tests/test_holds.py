@@ -166,6 +166,36 @@ def test_needs_the_archive_to_add_a_hold_and_to_delete_after_a_start(testbed, s3
     assert list_uploads(server) == [upload]
 
 
+@pytest.mark.parametrize("is_repaired", [False, True])
+def test_rebuild_keeps_what_followed_a_failed_release(testbed, s3, is_repaired):
+    proxy = S3Proxy(s3)
+    tier = IngestTier(testbed, make_config(s3).replace(s3.url, proxy.url), 3)
+    server = tier.servers[0]
+    export_files(tier, {"clip": 10})
+    add_hold(server, "case")
+    manifest_paths, outage_ended = [], threading.Event()
+
+    def lose_second_reply(method, path):
+        if method == "PUT" and "/index/" in path and not outage_ended.is_set():
+            manifest_paths.append(path)
+            if len(manifest_paths) == 2:
+                proxy.is_denied = lambda method, path: not outage_ended.is_set()
+                raise ConnectionAbortedError("the reply is lost")
+
+    proxy.before_response = lose_second_reply
+    assert server.run_admin("hold release", "--case", "case").returncode != 0
+    outage_ended.set()
+    if is_repaired:
+        wait_until(lambda: server.run_admin("hold add", "--case", "case", "--truck",
+                                            "truck-1").returncode == 0, "the archive")
+    wait_until(lambda: server.run_admin("hold list").returncode == 0, "the archive")
+    holds = list_holds(server)
+    assert len(holds) == is_repaired
+    rebuild_from_archive(tier)
+    wait_until(lambda: server.run_admin("hold list").returncode == 0, "the rebuild")
+    assert list_holds(server) == holds
+
+
 def test_hold_that_races_with_erase_protects_all_that_it_counts(testbed):
     tier = IngestTier(testbed, make_config(DirectoryTarget(testbed)), 3)
     export_files(tier, {f"clip-{index:03}": 10 for index in range(600)})

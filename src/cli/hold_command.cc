@@ -70,6 +70,12 @@ Expected<> add_holds(Client& client, const Arguments& arguments) {
     const std::string& truck = arguments.trucks[index];
     const Expected<> result = Client::read_json(responses[index], [&](Json response) {
       response["truck"] = truck;
+      if (response.at("version_count") == 0) {
+        fmt::print(stderr,
+                   "warning: the hold matches no saved file of truck {:?} yet; check the name, and "
+                   "note that --prefix is no pattern\n",
+                   truck);
+      }
       return write_output(arguments.is_json ? dump_json(response) + '\n'
                                             : describe_addition(truck, response));
     });

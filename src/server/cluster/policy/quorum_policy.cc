@@ -14,7 +14,6 @@ using Holds = std::vector<Hold>;
 // Longer than the first replica's takeover, and shorter than a client's timeout.
 constexpr Duration kDecisionTimeout = 10s;
 constexpr Duration kPollInterval = 100ms;
-constexpr std::size_t kMaxConcurrentReleaseCount = 512;
 
 class HoldAddition : public std::enable_shared_from_this<HoldAddition> {
  public:
@@ -177,7 +176,7 @@ class HoldAddition : public std::enable_shared_from_this<HoldAddition> {
 void write_releases(Context& context, const std::shared_ptr<Holds>& holds, std::size_t first_index,
                     const Callback<Holds>& callback) {
   if (first_index == holds->size()) return callback(std::move(*holds));
-  const std::size_t count = std::min(holds->size() - first_index, kMaxConcurrentReleaseCount);
+  const std::size_t count = std::min(holds->size() - first_index, kMaxConcurrentPolicyWriteCount);
   const auto result = std::make_shared<Expected<>>();
   const auto release_hold = [&](std::size_t index, const std::function<void()>& finish_step) {
     write_policy_record(context, make_hold_key((*holds)[first_index + index]), "",
@@ -201,20 +200,25 @@ void QuorumPolicy::add_hold(Hold hold, Callback<catalog::HoldResult> callback) {
 }
 
 void QuorumPolicy::list_holds(Callback<Holds> callback) {
-  context_.post_event(
-      [this, callback = std::move(callback)] { read_holds(context_, {}, callback); });
+  context_.post_event([this, callback = std::move(callback)] {
+    complete_policy_writes(context_, {}, [this, callback](const Expected<>& result) {
+      result ? read_holds(context_, {}, callback) : callback(make_unexpected(result.error()));
+    });
+  });
 }
 
+// It completes no failed release first, so that the repetition of one succeeds.
 void QuorumPolicy::release_holds(std::string case_id, Callback<Holds> callback) {
-  list_holds(
-      [this, case_id = std::move(case_id), callback = std::move(callback)](Expected<Holds> holds) {
-        if (!holds) return callback(make_unexpected(holds.error()));
-        std::erase_if(*holds, [&](const Hold& hold) { return hold.case_id != case_id; });
-        if (holds->empty()) {
-          return callback(make_error(ErrorCause::kNotFound, "case {:?} has no hold", case_id));
-        }
-        write_releases(context_, std::make_shared<Holds>(std::move(*holds)), 0, callback);
-      });
+  const auto release_case = [this, case_id = std::move(case_id),
+                             callback = std::move(callback)](Expected<Holds> holds) {
+    if (!holds) return callback(make_unexpected(holds.error()));
+    std::erase_if(*holds, [&](const Hold& hold) { return hold.case_id != case_id; });
+    if (holds->empty()) {
+      return callback(make_error(ErrorCause::kNotFound, "case {:?} has no hold", case_id));
+    }
+    write_releases(context_, std::make_shared<Holds>(std::move(*holds)), 0, callback);
+  };
+  context_.post_event([this, release_case] { read_holds(context_, {}, release_case); });
 }
 
 void QuorumPolicy::set_retention(catalog::RetentionRules rules,
@@ -231,8 +235,13 @@ void QuorumPolicy::set_retention(catalog::RetentionRules rules,
 }
 
 void QuorumPolicy::get_retention(Callback<catalog::RetentionRules> callback) {
-  context_.post_event(
-      [this, callback = std::move(callback)] { read_retention_rules(context_, callback); });
+  context_.post_event([this, callback = std::move(callback)] {
+    complete_policy_writes(context_, make_retention_key(),
+                           [this, callback](const Expected<>& result) {
+                             result ? read_retention_rules(context_, callback)
+                                    : callback(make_unexpected(result.error()));
+                           });
+  });
 }
 
 }  // namespace haul::cluster

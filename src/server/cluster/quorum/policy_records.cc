@@ -1,11 +1,17 @@
 #include "server/cluster/quorum/policy_records.h"
 
+#include <map>
+
 #include "server/cluster/quorum/durable_state.h"
+#include "server/cluster/quorum/join.h"
 
 namespace haul::cluster {
 namespace {
 
 using catalog::Hold;
+
+// Before a record's name, for the latest change that was proposed for it.
+constexpr const char* kProposalPrefix = "proposal\n";
 
 // Neither a truck's name nor a case id contains a newline.
 std::string make_hold_prefix(const std::optional<std::string>& truck) {
@@ -16,15 +22,58 @@ Error describe_read_failure(const char* subject, const Error& error) {
   return {error.cause, fmt::format("cannot confirm the {}: {}", subject, error.message)};
 }
 
-void write_revision(Context& context, const VersionKey& key, const UploadState& state,
-                    const Callback<std::uint64_t>& callback) {
+// To the archive, and then to the replicas.
+void write_everywhere(Context& context, const VersionKey& key, const UploadState& state,
+                      const Callback<UploadState>& callback) {
   write_durable_state(
       context, key, state, [&context, key, callback](const Expected<UploadState>& written) {
-        if (!written) return callback(make_unexpected(written.error()));
-        commit_state(context, key, *written,
-                     [revision = written->policy.revision, callback](const Expected<>& result) {
-                       callback(result.map([&] { return revision; }));
+        if (!written) return callback(written);
+        commit_state(context, key, *written, [written, callback](const Expected<>& result) {
+          callback(result.and_then([&] { return written; }));
+        });
+      });
+}
+
+// `records` has proposals and the records that they change, by name.
+std::vector<catalog::Version> list_incomplete_changes(
+    const std::map<std::string, UploadState>& records) {
+  std::vector<catalog::Version> changes;
+  for (const auto& [name, proposal] : records) {
+    if (!name.starts_with(kProposalPrefix)) continue;
+    const VersionKey key = storage::make_reservation_key(
+        storage::kPolicyTruck, name.substr(std::string_view(kProposalPrefix).size()));
+    const auto record = records.find(key.name);
+    UploadState state = record == records.end() ? UploadState() : record->second;
+    if (std::tie(state.policy.revision, state.policy.content) >=
+        std::tie(proposal.policy.revision, proposal.policy.content)) {
+      continue;
+    }
+    state.policy = proposal.policy;
+    changes.push_back({key, std::move(state)});
+  }
+  return changes;
+}
+
+// From the last one on, a bounded number at a time.
+void write_changes(Context& context, std::vector<catalog::Version> changes,
+                   const Callback<>& callback) {
+  if (changes.empty()) return callback({});
+  const auto result = std::make_shared<Expected<>>();
+  const std::size_t count = std::min(changes.size(), kMaxConcurrentPolicyWriteCount);
+  const std::vector<catalog::Version> batch(changes.end() - count, changes.end());
+  changes.resize(changes.size() - count);
+  const auto write_change = [&](std::size_t index, const std::function<void()>& finish_step) {
+    write_everywhere(context, batch[index].key, batch[index].state,
+                     [result, finish_step](const Expected<UploadState>& written) {
+                       if (!written) *result = make_unexpected(written.error());
+                       finish_step();
                      });
+  };
+  Join::run_steps(
+      context, count, write_change, [&context, changes = std::move(changes), result, callback] {
+        if (*result) return write_changes(context, changes, callback);
+        callback(
+            make_unexpected(describe_read_failure("result of a failed change", result->error())));
       });
 }
 
@@ -82,24 +131,56 @@ void read_retention_rules(Context& context, Callback<catalog::RetentionRules> ca
       });
 }
 
+void complete_policy_writes(Context& context, const std::optional<VersionKey>& key,
+                            Callback<> callback) {
+  const std::string prefix = key ? key->name : make_hold_prefix(std::nullopt);
+  const auto records = std::make_shared<std::map<std::string, UploadState>>();
+  const auto read_records = [&context, records](const std::string& name_prefix, Callback<> done) {
+    visit_checked_pages(
+        context, {.truck = storage::kPolicyTruck, .name_prefix = name_prefix}, {},
+        [](const VersionKey&, const UploadState&) { return SyncGoal::kState; },
+        [records](VersionPage& page) {
+          for (ListedVersion& version : page.versions) {
+            (*records)[version.key.name] = std::move(version.committed.state);
+          }
+        },
+        std::move(done));
+  };
+  const auto write_proposals = [&context, records, callback](const Expected<>& result) {
+    if (!result) return callback(result);
+    write_changes(context, list_incomplete_changes(*records), callback);
+  };
+  read_records(kProposalPrefix + prefix, [=](const Expected<>& result) {
+    result && !records->empty() ? read_records(prefix, write_proposals) : callback(result);
+  });
+}
+
 // The manifest of a failed write may be in the archive alone, until a rebuild reads it. Its
-// revision is reserved by then, so every later write outranks it.
+// revision is reserved by then, so every later write outranks it, and the replicas have its
+// proposal, so a read can complete it. See models/policy_write.m.
 void write_policy_record(Context& context, const VersionKey& key, std::string content,
                          Callback<std::uint64_t> callback) {
-  const auto write_content = [&context, key, content = std::move(content),
-                              callback](Expected<UploadState> reserved) {
-    if (!reserved) return callback(make_unexpected(reserved.error()));
-    reserved->policy.revision = reserved->policy.reserved_revision;
-    reserved->policy.content = content;
-    write_revision(context, key, *reserved, callback);
+  const auto propose_content = [&context, key, content = std::move(content),
+                                callback](Expected<UploadState> state) {
+    if (!state) return callback(make_unexpected(state.error()));
+    state->policy.revision = state->policy.reserved_revision;
+    state->policy.content = content;
+    commit_state(context, storage::make_reservation_key(key.truck, kProposalPrefix + key.name),
+                 {.policy = state->policy},
+                 [&context, key, state = *state, callback](const Expected<>& result) {
+                   if (!result) return callback(make_unexpected(result.error()));
+                   write_everywhere(context, key, state, [callback](const auto& written) {
+                     callback(written.map([](const auto& done) { return done.policy.revision; }));
+                   });
+                 });
   };
   read_checked_versions(context, {key},
-                        [&context, key, write_content, callback = std::move(callback)](
+                        [&context, key, propose_content, callback = std::move(callback)](
                             Expected<std::vector<ListedVersion>> records) {
                           if (!records) return callback(make_unexpected(records.error()));
                           UploadState& state = records->front().committed.state;
                           ++state.policy.reserved_revision;
-                          write_durable_state(context, key, state, write_content);
+                          write_everywhere(context, key, state, propose_content);
                         });
 }
 

@@ -7,6 +7,8 @@
 
 namespace haul::cluster {
 
+inline constexpr std::size_t kMaxConcurrentPolicyWriteCount = 512;
+
 // Holds with the same case and scope share it.
 VersionKey make_hold_key(const catalog::Hold& hold);
 VersionKey make_retention_key();
@@ -15,6 +17,11 @@ VersionKey make_retention_key();
 void read_holds(Context& context, const std::optional<std::string>& truck,
                 Callback<std::vector<catalog::Hold>> callback);
 void read_retention_rules(Context& context, Callback<catalog::RetentionRules> callback);
+
+// Completes the changes that the archive may have although they failed, so that no later rebuild
+// contradicts the next read. `key` selects one record; otherwise it covers all holds.
+void complete_policy_writes(Context& context, const std::optional<VersionKey>& key,
+                            Callback<> callback);
 
 // Returns the new revision.
 void write_policy_record(Context& context, const VersionKey& key, std::string content,
