@@ -46,12 +46,22 @@ def test_default_is_as_fast_as_bbr_where_the_truck_is_alone():
             if ratio > congestion_study.MAX_TIME_OVER_BBR} == {}
 
 
-def test_rare_depot_is_as_fast_as_with_bbr():
-    workload = depot_workloads.generate_workload(9_000_073)
+def measure_time_over_bbr(family, seed):
+    workload = depot_workloads.generate_workload(seed, family)
     result = SIMULATOR.run_workload(workload)
     assert result["meets_expectation"]
     bbr_result = dataclasses.replace(SIMULATOR, algorithm="bbr").run_workload(workload)
-    ratio = result["elapsed_seconds"] / bbr_result["elapsed_seconds"]
+    return result["elapsed_seconds"] / bbr_result["elapsed_seconds"]
+
+
+@pytest.mark.parametrize(("family", "seed"), [
+    ("crowded_wifi", 9_000_073), ("crowded_wifi", 227), ("arrival", 100)])
+def test_own_loss_in_a_short_queue_is_not_taken_for_other_flows(family, seed):
+    assert measure_time_over_bbr(family, seed) <= congestion_study.MAX_TIME_OVER_BBR
+
+
+def test_rare_depot_is_as_fast_as_with_bbr():
+    ratio = measure_time_over_bbr("crowded_wifi", 111)
     if ratio > congestion_study.MAX_TIME_OVER_BBR:
         pytest.xfail(f"ratio={ratio:.2f}; see journal/bugs/congestion_targets_are_missed.md")
 

@@ -94,8 +94,13 @@ class SubflowController final : public Controller {
     return link_.controller.get_segment_time();
   }
   [[nodiscard]] bool has_competitors() const override { return link_.controller.has_competitors(); }
+  // What the other subflows leave of the link's rate, and at least an equal part. Shares of the
+  // window would exceed that rate in total whenever pacing leaves some of the window unused.
   [[nodiscard]] double get_pacing_rate() const override {
-    return link_.get_limits().pacing_rate * compute_share();
+    const double rate = link_.get_limits().pacing_rate;
+    const double other_rate =
+        (link_.bytes_in_flight - bytes_in_flight_) / link_.controller.get_rtt();
+    return std::max(rate - other_rate, rate / (count_other_active_subflows() + 1));
   }
   [[nodiscard]] double get_bandwidth_estimate() const override {
     return link_.get_limits().bandwidth_estimate * compute_share();
@@ -109,9 +114,13 @@ class SubflowController final : public Controller {
     HAUL_CHECK(link_.active_subflow_count >= 0 && link_.bytes_in_flight >= 0);
   }
 
+  [[nodiscard]] int count_other_active_subflows() const {
+    return link_.active_subflow_count - (bytes_in_flight_ > 0 ? 1 : 0);
+  }
+
   // What the other subflows leave of the link's window, and at least an equal part.
   [[nodiscard]] double compute_share() const {
-    const int other_count = link_.active_subflow_count - (bytes_in_flight_ > 0 ? 1 : 0);
+    const int other_count = count_other_active_subflows();
     if (other_count == 0) return 1;
     return std::max(1 - (link_.bytes_in_flight - bytes_in_flight_) / link_.get_limits().window,
                     1.0 / (other_count + 1));

@@ -1,13 +1,10 @@
 #include "transport/congestion/contention_detector.h"
 
-#include <cmath>
 #include <utility>
 
 namespace haul::congestion {
 namespace {
 
-// Above this fraction of a full queue's delay the queue stands, and a loss is not random.
-constexpr double kFullQueueFraction = 0.6;
 constexpr int kMinSteadyRoundCount = 4;  // Earlier losses are attributed to the probe.
 // Other flows refill a shallow queue within this many round trips.
 constexpr double kRefillRttCount = 50;
@@ -18,12 +15,12 @@ bool ContentionDetector::handle_round(TimePoint now, const Round& round,
                                       bool is_neighbor_contended) {
   steady_round_count_ = round.is_overflow() ? 0 : steady_round_count_ + 1;
   const bool has_loss = round.loss_count > 0;
-  const bool has_full_queue_loss = has_loss && is_queue_full(round.get_mean_loss_rtt());
+  const bool has_full_queue_loss = has_loss && model_.is_queue_full(round.get_mean_loss_rtt());
   const bool had_full_queue_loss = std::exchange(had_full_queue_loss_, has_full_queue_loss);
   if (has_loss && !has_full_queue_loss) end_time_ = TimePoint::min();
   if (!has_shallow_queue()) return false;
-  if (now < end_time_) return has_full_queue_loss || is_queue_full(round.get_mean_rtt());
-  if (is_neighbor_contended && (has_full_queue_loss || is_queue_full(round.get_mean_rtt())))
+  if (now < end_time_) return has_full_queue_loss || model_.is_queue_full(round.get_mean_rtt());
+  if (is_neighbor_contended && (has_full_queue_loss || model_.is_queue_full(round.get_mean_rtt())))
     return true;
   // Loss that persists after an overflow is no probe's.
   const bool persists =
@@ -45,10 +42,6 @@ void ContentionDetector::handle_share(double share, bool is_dominant) {
 
 bool ContentionDetector::has_shallow_queue() const {
   return model_.get_peak_queue_delay() < model_.get_base_rtt() && !model_.has_tiny_queue();
-}
-
-bool ContentionDetector::is_queue_full(double rtt) const {
-  return rtt > std::lerp(model_.get_idle_rtt(), model_.get_full_rtt(), kFullQueueFraction);
 }
 
 }  // namespace haul::congestion

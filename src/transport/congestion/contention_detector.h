@@ -32,7 +32,6 @@ class ContentionDetector {
 
  private:
   [[nodiscard]] bool has_shallow_queue() const;
-  [[nodiscard]] bool is_queue_full(double rtt) const;
 
   const PathModel& model_;
   TimePoint end_time_ = TimePoint::min();

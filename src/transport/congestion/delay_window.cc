@@ -7,7 +7,8 @@ namespace {
 
 // The initial window assumes this rate in bytes per second, so a long path starts with more.
 constexpr double kInitialRate = 200'000;
-constexpr double kMinInitialSegmentCount = 32;  // At most 2.5 times as many.
+constexpr double kMinInitialSegmentCount = 32;
+constexpr double kMaxInitialSegmentCount = 80;
 
 // The target delay is this fraction of the peak delay, which is less than other flows leave in the
 // queue after a back-off. It lies between 1 and kMaxTargetFactor times a nominal delay, which is a
@@ -21,39 +22,80 @@ constexpr double kTargetJitterFactor = 1.5;
 constexpr double kStartupProbeGain = 1.3;
 constexpr double kMaxProbeGain = 1;
 constexpr double kProbeStepFactor = 0.7;  // Of the target delay.
+// Up to this much of the RTT may be the phase of the two hosts' timers, so only loss proves a
+// queue.
+constexpr double kHostDelay = 0.002;
+constexpr double kAggregationFractionStep = 1.0 / 16;  // Per round without an overflow.
 // ACKs that stay late for this long show a collapse of the rate.
 constexpr double kCollapseSeconds = 2;
 
 }  // namespace
 
 DelayWindow::DelayWindow(const PathModel& model, double mss)
-    : model_(model), probe_gain_(kStartupProbeGain) {
-  const double window = std::clamp(model.get_rtt() * kInitialRate, kMinInitialSegmentCount * mss,
-                                   2.5 * kMinInitialSegmentCount * mss);
-  assumed_rate_ = window / get_target_rtt();
+    : model_(model),
+      probe_gain_(kStartupProbeGain),
+      initial_window_(std::clamp(model.get_rtt() * kInitialRate, kMinInitialSegmentCount * mss,
+                                 kMaxInitialSegmentCount * mss)),
+      initial_rate_(initial_window_ / get_target_rtt()),
+      assumed_rate_(initial_rate_) {
   max_rate_.reset(assumed_rate_);
 }
 
 void DelayWindow::handle_round(const Round& round) {
-  const double base_rtt = model_.get_base_rtt();
   const bool has_tiny_queue = model_.has_tiny_queue();
-  // A tiny queue overflows all the time, and the loss distorts single rate samples.
-  if (round.is_overflow() && !has_tiny_queue) max_rate_.reset(0);
+  // A tiny queue overflows all the time. The loss distorts single rate samples.
+  if (round.is_overflow() && !has_tiny_queue)
+    max_rate_.reset(std::min(get_rate(), round.get_rate()));
   max_aggregation_size_.advance_slot();
-  // Late ACKs can raise the mean above a shortened target.
-  const double rtt = get_aggregation_size() > 0 ? round.min_rtt : round.get_mean_rtt();
+  // Loss that the window itself keeps causing would pass for other flows.
+  const bool has_full_queue_loss = model_.has_overflowed() && round.loss_count > 0 &&
+                                   model_.is_queue_full(round.get_mean_loss_rtt());
+  aggregation_fraction_ = has_full_queue_loss
+                              ? aggregation_fraction_ / 2
+                              : std::min(aggregation_fraction_ + kAggregationFractionStep, 1.0);
+  const double growth = get_rate() / std::max(std::exchange(prior_rate_, get_rate()), 1.0) - 1;
   if (round.is_overflow() || (has_tiny_queue && round.has_heavy_loss()) ||
-      rtt - base_rtt >= get_target_delay() / 2 + model_.get_jitter()) {
+      has_standing_queue(round)) {
     probe_gain_ = 0;
   } else if (probe_gain_ < kMaxProbeGain) {
-    probe_gain_ =
-        std::min(2 * probe_gain_ + kProbeStepFactor * get_target_delay() / base_rtt, kMaxProbeGain);
+    // The RTT shows a gain two rounds later, when it has quadrupled. Where that has overflowed the
+    // queue, the gain doubles only as far as the rate follows it.
+    const double gain =
+        model_.has_overflowed() ? std::clamp(growth, 0.0, probe_gain_) : probe_gain_;
+    probe_gain_ = std::min(2 * gain + kProbeStepFactor * get_target_delay() / model_.get_base_rtt(),
+                           kMaxProbeGain);
   }
   // With an empty queue, a lower rate shows a pause of the sender and not a slower link.
   if (probe_gain_ == 0) max_rate_.advance_slot();
 }
 
+bool DelayWindow::has_standing_queue(const Round& round) const {
+  const double mean_rtt = round.get_mean_rtt();
+  if (model_.has_overflowed() && model_.is_queue_full(mean_rtt) &&
+      mean_rtt > model_.get_idle_rtt() + kHostDelay) {
+    return true;
+  }
+  // Late ACKs can raise the mean above a shortened target.
+  const double delay =
+      (get_aggregation_size() > 0 ? round.min_rtt : mean_rtt) - model_.get_base_rtt();
+  return delay >= get_target_delay() / 2 + model_.get_jitter() &&
+         (delay >= kHostDelay || round.loss_count > 0);
+}
+
+// The rate of a round trip would show only one round later that the link has carried the initial
+// window at its pacing rate. The few segments of a TLS handshake show it before any data is sent.
+void DelayWindow::update_assumed_rate(const AckSample& sample) {
+  if (!sample.rtt || initial_acked_bytes_ >= initial_window_ || get_rate() != assumed_rate_) return;
+  initial_acked_bytes_ += static_cast<double>(sample.acked_bytes);
+  const auto rate = train_.measure_rate(sample, from_seconds(model_.get_base_rtt() / 4));
+  if (!rate) return;
+  const double max_rate = kMaxInitialSegmentCount * sample.mss / get_target_rtt();
+  assumed_rate_ = std::max(std::min(*rate, max_rate), initial_rate_);
+  max_rate_.reset(assumed_rate_);
+}
+
 void DelayWindow::handle_ack(const AckSample& sample) {
+  update_assumed_rate(sample);
   // A link that is far slower than the window assumes needs seconds for one round. A stall is no
   // lower rate, so the time without ACKs does not count.
   const bool is_late = model_.get_latest_rtt() > 2 * get_target_rtt();
@@ -79,7 +121,8 @@ double DelayWindow::get_aggregation_size() const {
   double max_delay = std::max(PathModel::kMaxJitter - get_target_delay(), 0.0);
   // The window must not fill a queue in which loss counts as contention.
   if (!model_.has_tiny_queue()) max_delay = std::min(max_delay, get_target_delay());
-  return std::min(max_aggregation_size_.get_max(), max_rate_.get_max() * max_delay);
+  return aggregation_fraction_ *
+         std::min(max_aggregation_size_.get_max(), max_rate_.get_max() * max_delay);
 }
 
 double DelayWindow::get_max_ack_size() const {

@@ -2,6 +2,7 @@
 #pragma once
 
 #include "transport/congestion/ack_aggregation.h"
+#include "transport/congestion/packet_train.h"
 #include "transport/congestion/path_model.h"
 #include "transport/congestion/windowed_filter.h"
 
@@ -36,16 +37,25 @@ class DelayWindow {
   [[nodiscard]] double estimate_random_loss(const AckSample& sample) const;
 
  private:
+  void update_assumed_rate(const AckSample& sample);
+  [[nodiscard]] bool has_standing_queue(const Round& round) const;
   [[nodiscard]] double get_target_delay() const;
 
   const PathModel& model_;
   WindowedMax<2> max_rate_;  // One slot per round.
   AckAggregation aggregation_;
   WindowedMax<8> max_aggregation_size_;  // One slot per round.
+  // Of the aggregation size, which the window covers. It halves when the queue overflows.
+  double aggregation_fraction_ = 1;
   double probe_gain_;
+  double prior_rate_ = 0;  // At the end of the previous round.
   TimePoint ack_time_;
   double late_ack_seconds_ = 0;  // For how long ACKs have kept coming at twice the target RTT.
-  double assumed_rate_ = 0;      // Of the initial window.
+  double initial_window_;
+  double initial_rate_;             // That of `initial_window_` at the initial target RTT.
+  double assumed_rate_;             // Until a round trip has been measured.
+  double initial_acked_bytes_ = 0;  // Up to `initial_window_`.
+  PacketTrain train_;
 };
 
 }  // namespace haul::congestion

@@ -11,19 +11,27 @@ constexpr double kRttGain = 0.25;
 constexpr double kJitterGain = 1.0 / 32;
 constexpr double kOverflowLossRate = 0.15;
 constexpr int kOverflowLossCount = 6;
+constexpr double kFullQueueFraction = 0.6;  // Of a full queue's delay.
 // The count of lossy rounds decays over this many. One overflow can make a quarter of them lossy.
 constexpr double kLossMemoryRoundCount = 12;
 
 }  // namespace
 
-bool Round::has_scattered_loss() const { return 2 * hole_count >= kOverflowLossCount; }
+bool Round::has_scattered_loss() const {
+  return 2 * hole_count >= kOverflowLossCount || has_lasting_loss(acked_bytes + lost_bytes);
+}
 
 bool Round::has_heavy_loss(double flight_size) const {
   return lost_bytes > kOverflowLossRate * flight_size;
 }
 
+bool Round::has_lasting_loss(double flight_size) const {
+  return follows_severe_loss && hole_count > 0 && has_heavy_loss(2 * flight_size);
+}
+
 bool Round::is_overflow(double flight_size) const {
-  return loss_count >= kOverflowLossCount && has_heavy_loss(flight_size);
+  return has_lasting_loss(flight_size) ||
+         (loss_count >= kOverflowLossCount && has_heavy_loss(flight_size));
 }
 
 PathModel::PathModel(TimePoint now, Duration handshake_rtt)
@@ -69,6 +77,10 @@ void PathModel::handle_route_change(double base_rtt) {
   overflow_rtt_.reset(0);
 }
 
+bool PathModel::is_queue_full(double rtt) const {
+  return rtt > std::lerp(get_idle_rtt(), get_full_rtt(), kFullQueueFraction);
+}
+
 bool PathModel::has_persistent_loss() const {
   return lossy_round_count_ > kLossMemoryRoundCount / 4;
 }
@@ -106,7 +118,9 @@ Round PathModel::finish_round(TimePoint now) {
       (round_.has_scattered_loss() ? 1 : 0) - lossy_round_count_ / kLossMemoryRoundCount;
   ack_size_ = round_.acked_bytes / round_.ack_count;
   idle_rtt_ = std::min(round_.get_mean_rtt(), idle_rtt_.value_or(peak_rtt_));
-  return std::exchange(round_, {.start_time = now});
+  round_.seconds = std::max(to_seconds(now - round_.start_time), kMinRtt);
+  return std::exchange(round_,
+                       {.start_time = now, .follows_severe_loss = round_.has_severe_loss()});
 }
 
 }  // namespace haul::congestion

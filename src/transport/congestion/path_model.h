@@ -14,6 +14,7 @@ namespace haul::congestion {
 // The ACKs of one round trip. Times are in seconds and sizes in bytes.
 struct Round {
   TimePoint start_time;
+  double seconds = 0;  // Set when the round ends.
   double acked_bytes = 0;
   double lost_bytes = 0;
   double rtt_sum = 0;
@@ -23,14 +24,23 @@ struct Round {
   int rtt_count = 0;
   int loss_count = 0;  // ACKs that reported a loss.
   int hole_count = 0;
+  bool follows_severe_loss = false;  // In the previous round.
 
+  [[nodiscard]] double get_rate() const { return acked_bytes / seconds; }
   [[nodiscard]] double get_mean_rtt() const { return rtt_sum / rtt_count; }
   [[nodiscard]] double get_mean_loss_rtt() const { return loss_rtt_sum / loss_count; }
-  // Whether there are too many holes for a stall or a burst.
+  // Whether there are too many holes for a stall or a burst, or the loss lasts too long.
   [[nodiscard]] bool has_scattered_loss() const;
   [[nodiscard]] bool has_heavy_loss(double flight_size) const;
   [[nodiscard]] bool has_heavy_loss() const { return has_heavy_loss(acked_bytes + lost_bytes); }
-  // Whether the loss is too heavy to be random, and too scattered to be an outage.
+  // Twice as much as heavy loss.
+  [[nodiscard]] bool has_severe_loss() const {
+    return has_heavy_loss(2 * (acked_bytes + lost_bytes));
+  }
+  // Whether severe loss continues for a second round, unlike that of an outage. With sparse ACKs or
+  // a window of a few segments, even that leaves few holes and loss events.
+  [[nodiscard]] bool has_lasting_loss(double flight_size) const;
+  // Whether the loss is too heavy to be random, and too scattered or too long to be an outage.
   [[nodiscard]] bool is_overflow(double flight_size) const;
   [[nodiscard]] bool is_overflow() const { return is_overflow(acked_bytes + lost_bytes); }
 };
@@ -75,6 +85,8 @@ class PathModel {
   [[nodiscard]] double get_full_rtt() const {
     return has_overflowed() ? overflow_rtt_.get_max() : peak_rtt_;
   }
+  // Whether the queue stands at `rtt`, so that a loss is not random.
+  [[nodiscard]] bool is_queue_full(double rtt) const;
   // Whether the link overflows at a delay that its own bursts also cause. A policer does.
   [[nodiscard]] bool has_tiny_queue() const {
     return has_overflowed() && get_full_rtt() - get_base_rtt() < kNominalDelay;

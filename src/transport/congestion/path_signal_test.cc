@@ -112,6 +112,67 @@ TEST_F(PathSignalTest, DelayWindowFollowsACollapseBeforeItsRoundEnds) {
   EXPECT_LT(delay_window_.get_window(), 5 * kMss);
 }
 
+TEST_F(PathSignalTest, DelayWindowProbesATinyQueueAtTheDelayOfTheHosts) {
+  overflow_queue(2ms);
+  acknowledge_segments(1000, kBaseRtt + 1500us);
+  EXPECT_GT(delay_window_.get_probe_gain(), 0);
+  acknowledge_segments(200, kBaseRtt + 1500us, 40);
+  EXPECT_EQ(delay_window_.get_probe_gain(), 0);
+}
+
+TEST_F(PathSignalTest, AfterAnOverflowTheProbeGainDoublesOnlyWhileTheRateGrows) {
+  overflow_queue(20ms);
+  acknowledge_segments(500, kBaseRtt);
+  EXPECT_LT(delay_window_.get_probe_gain(), 0.15);
+  for (; ack_interval_ > 100us; ack_interval_ = ack_interval_ * 2 / 3)
+    acknowledge_segments(static_cast<int>(kBaseRtt / ack_interval_), kBaseRtt);
+  EXPECT_GT(delay_window_.get_probe_gain(), 0.7);
+}
+
+TEST_F(PathSignalTest, DelayWindowCoversLessAggregationWhileTheQueueOverflows) {
+  overflow_queue(8ms);
+  const auto measure_aggregation_size = [this](int loss_interval) {
+    for (int burst = 0; burst < 300; ++burst) {
+      now_ += 5ms;
+      acknowledge_segments(5, kBaseRtt + 8ms, burst % 5 == 0 ? loss_interval : 0);
+    }
+    return delay_window_.get_aggregation_size();
+  };
+  ack_interval_ = 0s;
+  EXPECT_LT(measure_aggregation_size(5), kMss);
+  EXPECT_GT(measure_aggregation_size(0), 3 * kMss);
+}
+
+TEST_F(PathSignalTest, TrainOfAHandshakeRaisesTheInitialWindowOnlyOnAFastLink) {
+  const auto measure_window = [this](Duration ack_interval) {
+    PathModel model(now_, kBaseRtt);
+    DelayWindow window(model, kMss);
+    ack_interval_ = ack_interval;
+    for (int index = 0; index < 4; ++index) {
+      AckSample sample = make_sample(kBaseRtt + index * (ack_interval - 1ms));
+      sample.is_application_limited = true;
+      model.handle_ack(sample, 0);
+      window.handle_ack(sample);
+    }
+    return window.get_window() / kMss;
+  };
+  EXPECT_GT(measure_window(1ms), 80);
+  EXPECT_LT(measure_window(10ms), 36);
+}
+
+TEST_F(PathSignalTest, SevereLossInFewAcksIsAnOverflowOnlyIfItContinues) {
+  acknowledge_segments(300, kBaseRtt);
+  const auto is_next_round_an_overflow = [this] {
+    ack_interval_ = kBaseRtt;
+    AckSample sample = make_sample(kBaseRtt);
+    sample.acked_bytes = sample.lost_bytes = 100 * kMss;
+    sample.new_hole_count = 1;
+    return model_.handle_ack(sample, 0).value().is_overflow();
+  };
+  EXPECT_FALSE(is_next_round_an_overflow());
+  EXPECT_TRUE(is_next_round_an_overflow());
+}
+
 TEST_F(PathSignalTest, RandomLossCountsTowardTheRateButOverflowDoesNot) {
   acknowledge_segments(1000, 70ms, 20);
   EXPECT_NEAR(model_.get_rate(), 1050 * kMss, 15 * kMss);
@@ -176,6 +237,15 @@ TEST_F(PathSignalTest, ScatteredLossInAReclaimConfirmsOtherFlowsUntilTheNextOne)
   wait_for_reclaim();
   acknowledge_segments(450, kBaseRtt);
   EXPECT_EQ(experiment_.get_evidence(), Evidence::kNone);
+}
+
+TEST_F(PathSignalTest, CapacityThatFallsBelowTheRateOfAYieldConfirmsNoOtherFlows) {
+  yield_behind_policer();
+  ack_interval_ = 4ms;
+  for (int count = 0; count < 8; ++count) {
+    acknowledge_segments(13, kBaseRtt, count == 0 ? 0 : 3);
+    ASSERT_NE(experiment_.get_evidence(), Evidence::kConfirmed) << "count=" << count;
+  }
 }
 
 TEST_F(PathSignalTest, RandomLossEndsAConfirmedYieldAndModerateLossStartsTheNextOne) {

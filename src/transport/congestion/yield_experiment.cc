@@ -47,10 +47,11 @@ void YieldExperiment::continue_yield(TimePoint now, const Round& round) {
   const Duration min_duration = compute_min_yield_duration();
   const Duration reclaim_duration = min_duration / kDurationFactor;
   // The first rounds of a yield still report the losses before it.
-  if (round.loss_count > 0 && now - loss_time_ > reclaim_duration / 2 && now > round.start_time) {
+  if (round.loss_count > 0 && now - loss_time_ > reclaim_duration / 2) {
     loss_time_ = now;
-    loss_rate_ = round.acked_bytes / to_seconds(now - round.start_time);
+    loss_rate_ = round.get_rate();
   }
+  if (round.loss_count == 0) yield_rate_ = round.get_rate();
   // Other flows would have caused a loss, so a long yield also ends without one.
   if (now < std::min(end_time_, loss_time_ + kDurationFactor * min_duration)) return;
   phase_ = Phase::kReclaiming;
@@ -60,11 +61,13 @@ void YieldExperiment::continue_yield(TimePoint now, const Round& round) {
 void YieldExperiment::continue_reclaim(TimePoint now, const Round& round,
                                        Evidence neighbor_evidence) {
   const double rate = model_.get_rate();
-  // A link whose capacity has fallen delivers no more than at its last loss.
+  // A link whose capacity has fallen delivers no more than at its last loss. Nor can other flows
+  // have taken more than a first yield has left them.
   const bool has_displaced_flows =
       round.has_scattered_loss() &&
       round.hole_count * mss_ > kMinHolesPerSegment * round.acked_bytes &&
-      kReclaimedFraction * rate > loss_rate_;
+      kReclaimedFraction * rate > loss_rate_ &&
+      (is_confirmed_ || rate > kReclaimedFraction * yield_rate_);
   if (has_displaced_flows || (neighbor_evidence == Evidence::kConfirmed && round.loss_count > 0)) {
     is_confirmed_ = true;
     // Each confirmation needs a lower rate, so a wrong one does not repeat itself.
@@ -88,7 +91,7 @@ void YieldExperiment::start_yield(TimePoint now, Duration duration) {
   yield_duration_ = std::min(duration, kMaxDuration);
   end_time_ = now + yield_duration_;
   loss_time_ = now;
-  loss_rate_ = 0;
+  loss_rate_ = yield_rate_ = 0;
 }
 
 Duration YieldExperiment::compute_min_yield_duration() const {

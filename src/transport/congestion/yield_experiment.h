@@ -47,8 +47,9 @@ class YieldExperiment {
   TimePoint end_time_ = TimePoint::min();  // Of the phase; the earliest one while idle.
   Duration yield_duration_{};
   Duration idle_duration_{};
-  TimePoint loss_time_;   // Of the last loss in this yield, or its start.
-  double loss_rate_ = 0;  // The delivery rate at that loss.
+  TimePoint loss_time_;    // Of the last loss in this yield, or its start.
+  double loss_rate_ = 0;   // The delivery rate at that loss.
+  double yield_rate_ = 0;  // The delivery rate in the last round of this yield without loss.
   double reclaimed_rate_ = 0;
   bool is_confirmed_ = false;
 };
