@@ -1,7 +1,10 @@
 # Some depots are slower than with `bbr` (open)
 
-**Depots.** 9 of 100 simulated depots and 3 of 200 arrivals take over 1.05 times as long as with `bbr`; see
-[expiring-verdicts.md](../expiring-verdicts.md). `generate_workloads.py --scenario crowded_wifi --first-seed 9000073` writes the worst. None was traced.
-The differential test's 60 seeds pass. The expected failure is `test_rare_depot_is_as_fast_as_with_bbr`.
+**Depots.** 9 of 100 simulated depots and 3 of 200 arrivals took over 1.05 times as long as with `bbr`; see
+[expiring-verdicts.md](../expiring-verdicts.md). Most were the link's [own loss](../own-loss.md), which passed for other flows.
+
+**Open.** Wi-Fi above 300 Mbit/s with a queue of 3 to 6 ms still overflows it often enough to start yields and contention, and misses each rise of
+its rate meanwhile: `crowded_wifi_111` and `116` take 1.38 and 1.58 times their ideal. Docks lose 4% to the server's window, which was not traced.
+The expected failure is `test_rare_depot_is_as_fast_as_with_bbr`.
 
 Transport seed 1783, which first failed with that revision, had [another cause](split_partial_ack_stalls_recovery.md).

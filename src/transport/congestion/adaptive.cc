@@ -94,10 +94,11 @@ class SubflowController final : public Controller {
     return link_.controller.get_segment_time();
   }
   [[nodiscard]] bool has_competitors() const override { return link_.controller.has_competitors(); }
-  // What the other subflows leave of the link's rate, and at least an equal part. Shares of the
-  // window would exceed that rate in total whenever pacing leaves some of the window unused.
+  // On a fast link, what the other subflows leave of its rate, and at least an equal part. Shares
+  // of the window would exceed that rate in total whenever pacing leaves some of the window unused.
   [[nodiscard]] double get_pacing_rate() const override {
     const double rate = link_.get_limits().pacing_rate;
+    if (!link_.controller.is_fast()) return rate * compute_share();
     const double other_rate =
         (link_.bytes_in_flight - bytes_in_flight_) / link_.controller.get_rtt();
     return std::max(rate - other_rate, rate / (count_other_active_subflows() + 1));

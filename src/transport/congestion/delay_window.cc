@@ -7,8 +7,7 @@ namespace {
 
 // The initial window assumes this rate in bytes per second, so a long path starts with more.
 constexpr double kInitialRate = 200'000;
-constexpr double kMinInitialSegmentCount = 32;
-constexpr double kMaxInitialSegmentCount = 80;
+constexpr double kMinInitialSegmentCount = 32;  // At most 2.5 times as many.
 
 // The target delay is this fraction of the peak delay, which is less than other flows leave in the
 // queue after a back-off. It lies between 1 and kMaxTargetFactor times a nominal delay, which is a
@@ -32,12 +31,10 @@ constexpr double kCollapseSeconds = 2;
 }  // namespace
 
 DelayWindow::DelayWindow(const PathModel& model, double mss)
-    : model_(model),
-      probe_gain_(kStartupProbeGain),
-      initial_window_(std::clamp(model.get_rtt() * kInitialRate, kMinInitialSegmentCount * mss,
-                                 kMaxInitialSegmentCount * mss)),
-      initial_rate_(initial_window_ / get_target_rtt()),
-      assumed_rate_(initial_rate_) {
+    : model_(model), probe_gain_(kStartupProbeGain) {
+  const double window = std::clamp(model.get_rtt() * kInitialRate, kMinInitialSegmentCount * mss,
+                                   2.5 * kMinInitialSegmentCount * mss);
+  assumed_rate_ = window / get_target_rtt();
   max_rate_.reset(assumed_rate_);
 }
 
@@ -45,10 +42,11 @@ void DelayWindow::handle_round(const Round& round) {
   const bool has_tiny_queue = model_.has_tiny_queue();
   // A tiny queue overflows all the time. The loss distorts single rate samples.
   if (round.is_overflow() && !has_tiny_queue)
-    max_rate_.reset(std::min(get_rate(), round.get_rate()));
+    max_rate_.reset(model_.is_fast() ? std::min(get_rate(), round.get_rate()) : 0);
   max_aggregation_size_.advance_slot();
   // Loss that the window itself keeps causing would pass for other flows.
-  const bool has_full_queue_loss = model_.has_overflowed() && round.loss_count > 0 &&
+  const bool has_full_queue_loss = model_.is_fast() && model_.has_overflowed() &&
+                                   round.loss_count > 0 &&
                                    model_.is_queue_full(round.get_mean_loss_rtt());
   aggregation_fraction_ = has_full_queue_loss
                               ? aggregation_fraction_ / 2
@@ -60,8 +58,9 @@ void DelayWindow::handle_round(const Round& round) {
   } else if (probe_gain_ < kMaxProbeGain) {
     // The RTT shows a gain two rounds later, when it has quadrupled. Where that has overflowed the
     // queue, the gain doubles only as far as the rate follows it.
-    const double gain =
-        model_.has_overflowed() ? std::clamp(growth, 0.0, probe_gain_) : probe_gain_;
+    const double gain = model_.is_fast() && model_.has_overflowed()
+                            ? std::clamp(growth, 0.0, probe_gain_)
+                            : probe_gain_;
     probe_gain_ = std::min(2 * gain + kProbeStepFactor * get_target_delay() / model_.get_base_rtt(),
                            kMaxProbeGain);
   }
@@ -71,7 +70,7 @@ void DelayWindow::handle_round(const Round& round) {
 
 bool DelayWindow::has_standing_queue(const Round& round) const {
   const double mean_rtt = round.get_mean_rtt();
-  if (model_.has_overflowed() && model_.is_queue_full(mean_rtt) &&
+  if (model_.is_fast() && model_.has_overflowed() && model_.is_queue_full(mean_rtt) &&
       mean_rtt > model_.get_idle_rtt() + kHostDelay) {
     return true;
   }
@@ -79,23 +78,10 @@ bool DelayWindow::has_standing_queue(const Round& round) const {
   const double delay =
       (get_aggregation_size() > 0 ? round.min_rtt : mean_rtt) - model_.get_base_rtt();
   return delay >= get_target_delay() / 2 + model_.get_jitter() &&
-         (delay >= kHostDelay || round.loss_count > 0);
-}
-
-// The rate of a round trip would show only one round later that the link has carried the initial
-// window at its pacing rate. The few segments of a TLS handshake show it before any data is sent.
-void DelayWindow::update_assumed_rate(const AckSample& sample) {
-  if (!sample.rtt || initial_acked_bytes_ >= initial_window_ || get_rate() != assumed_rate_) return;
-  initial_acked_bytes_ += static_cast<double>(sample.acked_bytes);
-  const auto rate = train_.measure_rate(sample, from_seconds(model_.get_base_rtt() / 4));
-  if (!rate) return;
-  const double max_rate = kMaxInitialSegmentCount * sample.mss / get_target_rtt();
-  assumed_rate_ = std::max(std::min(*rate, max_rate), initial_rate_);
-  max_rate_.reset(assumed_rate_);
+         (!model_.is_fast() || delay >= kHostDelay || round.loss_count > 0);
 }
 
 void DelayWindow::handle_ack(const AckSample& sample) {
-  update_assumed_rate(sample);
   // A link that is far slower than the window assumes needs seconds for one round. A stall is no
   // lower rate, so the time without ACKs does not count.
   const bool is_late = model_.get_latest_rtt() > 2 * get_target_rtt();

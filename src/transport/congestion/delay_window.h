@@ -2,7 +2,6 @@
 #pragma once
 
 #include "transport/congestion/ack_aggregation.h"
-#include "transport/congestion/packet_train.h"
 #include "transport/congestion/path_model.h"
 #include "transport/congestion/windowed_filter.h"
 
@@ -37,7 +36,6 @@ class DelayWindow {
   [[nodiscard]] double estimate_random_loss(const AckSample& sample) const;
 
  private:
-  void update_assumed_rate(const AckSample& sample);
   [[nodiscard]] bool has_standing_queue(const Round& round) const;
   [[nodiscard]] double get_target_delay() const;
 
@@ -51,11 +49,7 @@ class DelayWindow {
   double prior_rate_ = 0;  // At the end of the previous round.
   TimePoint ack_time_;
   double late_ack_seconds_ = 0;  // For how long ACKs have kept coming at twice the target RTT.
-  double initial_window_;
-  double initial_rate_;             // That of `initial_window_` at the initial target RTT.
-  double assumed_rate_;             // Until a round trip has been measured.
-  double initial_acked_bytes_ = 0;  // Up to `initial_window_`.
-  PacketTrain train_;
+  double assumed_rate_ = 0;      // Of the initial window.
 };
 
 }  // namespace haul::congestion

@@ -39,6 +39,7 @@ class LinkController {
   }
   [[nodiscard]] double get_max_ack_size() const { return delay_window_.get_max_ack_size(); }
   [[nodiscard]] double get_max_burst_size() const { return delay_window_.get_max_burst_size(); }
+  [[nodiscard]] bool is_fast() const { return model_.is_fast(); }
   [[nodiscard]] double get_rtt() const { return model_.get_rtt(); }
   [[nodiscard]] InterfaceId get_interface_id() const { return interface_id_; }
   [[nodiscard]] TimePoint get_ack_time() const { return ack_time_; }

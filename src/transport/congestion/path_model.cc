@@ -17,9 +17,7 @@ constexpr double kLossMemoryRoundCount = 12;
 
 }  // namespace
 
-bool Round::has_scattered_loss() const {
-  return 2 * hole_count >= kOverflowLossCount || has_lasting_loss(acked_bytes + lost_bytes);
-}
+bool Round::has_scattered_loss() const { return 2 * hole_count >= kOverflowLossCount; }
 
 bool Round::has_heavy_loss(double flight_size) const {
   return lost_bytes > kOverflowLossRate * flight_size;
@@ -119,8 +117,8 @@ Round PathModel::finish_round(TimePoint now) {
   ack_size_ = round_.acked_bytes / round_.ack_count;
   idle_rtt_ = std::min(round_.get_mean_rtt(), idle_rtt_.value_or(peak_rtt_));
   round_.seconds = std::max(to_seconds(now - round_.start_time), kMinRtt);
-  return std::exchange(round_,
-                       {.start_time = now, .follows_severe_loss = round_.has_severe_loss()});
+  return std::exchange(
+      round_, {.start_time = now, .follows_severe_loss = is_fast() && round_.has_severe_loss()});
 }
 
 }  // namespace haul::congestion

@@ -24,12 +24,12 @@ struct Round {
   int rtt_count = 0;
   int loss_count = 0;  // ACKs that reported a loss.
   int hole_count = 0;
-  bool follows_severe_loss = false;  // In the previous round.
+  bool follows_severe_loss = false;  // In the previous round, on a fast link.
 
   [[nodiscard]] double get_rate() const { return acked_bytes / seconds; }
   [[nodiscard]] double get_mean_rtt() const { return rtt_sum / rtt_count; }
   [[nodiscard]] double get_mean_loss_rtt() const { return loss_rtt_sum / loss_count; }
-  // Whether there are too many holes for a stall or a burst, or the loss lasts too long.
+  // Whether there are too many holes for a stall or a burst.
   [[nodiscard]] bool has_scattered_loss() const;
   [[nodiscard]] bool has_heavy_loss(double flight_size) const;
   [[nodiscard]] bool has_heavy_loss() const { return has_heavy_loss(acked_bytes + lost_bytes); }
@@ -37,8 +37,8 @@ struct Round {
   [[nodiscard]] bool has_severe_loss() const {
     return has_heavy_loss(2 * (acked_bytes + lost_bytes));
   }
-  // Whether severe loss continues for a second round, unlike that of an outage. With sparse ACKs or
-  // a window of a few segments, even that leaves few holes and loss events.
+  // Whether severe loss continues for a second round, unlike that of an outage. With sparse ACKs,
+  // even that leaves few loss events.
   [[nodiscard]] bool has_lasting_loss(double flight_size) const;
   // Whether the loss is too heavy to be random, and too scattered or too long to be an outage.
   [[nodiscard]] bool is_overflow(double flight_size) const;
@@ -62,6 +62,8 @@ class PathModel {
   void set_base_rtt_limit(double rtt) { base_rtt_limit_ = rtt; }
 
   [[nodiscard]] double get_rate() const { return rate_; }
+  // Whether the hosts' timers and aggregated ACKs move more bytes than a few segments of headroom.
+  [[nodiscard]] bool is_fast() const { return rate_ >= kMinFastRate; }
   // False while only the application has limited the rate.
   [[nodiscard]] bool has_measured_rate() const { return idle_rtt_.has_value(); }
   // The mean bytes per ACK in the last round.
@@ -102,6 +104,7 @@ class PathModel {
   [[nodiscard]] const Round& get_current_round() const { return round_; }
 
  private:
+  static constexpr double kMinFastRate = 2'500'000;
   static constexpr double kMaxRegularDelayFactor = 4;  // Of the base RTT.
   // Of the minimum RTT. Limits the effect of a wrong set_base_rtt_limit().
   static constexpr double kMinBaseRttFraction = 1.0 / 3;

@@ -85,6 +85,14 @@ class PathSignalTest : public testing::Test {
     ack_interval_ = 1100us;
   }
 
+  // As overflow_queue(), at 5,000 segments per second.
+  void overflow_fast_queue(Duration queue_delay) {
+    ack_interval_ = 200us;
+    acknowledge_segments(1500, kBaseRtt);
+    acknowledge_segments(1500, kBaseRtt + queue_delay, 3);
+    acknowledge_segments(2500, kBaseRtt + queue_delay / 4);
+  }
+
   [[nodiscard]] bool is_contended() const { return contention_.is_contended(now_); }
 
   TimePoint now_{100s};
@@ -113,51 +121,34 @@ TEST_F(PathSignalTest, DelayWindowFollowsACollapseBeforeItsRoundEnds) {
 }
 
 TEST_F(PathSignalTest, DelayWindowProbesATinyQueueAtTheDelayOfTheHosts) {
-  overflow_queue(2ms);
-  acknowledge_segments(1000, kBaseRtt + 1500us);
+  overflow_fast_queue(4ms);
+  acknowledge_segments(5000, kBaseRtt + 800us);
   EXPECT_GT(delay_window_.get_probe_gain(), 0);
-  acknowledge_segments(200, kBaseRtt + 1500us, 40);
+  acknowledge_segments(1000, kBaseRtt + 800us, 40);
   EXPECT_EQ(delay_window_.get_probe_gain(), 0);
 }
 
 TEST_F(PathSignalTest, AfterAnOverflowTheProbeGainDoublesOnlyWhileTheRateGrows) {
-  overflow_queue(20ms);
-  acknowledge_segments(500, kBaseRtt);
+  overflow_fast_queue(20ms);
+  acknowledge_segments(2500, kBaseRtt);
   EXPECT_LT(delay_window_.get_probe_gain(), 0.15);
-  for (; ack_interval_ > 100us; ack_interval_ = ack_interval_ * 2 / 3)
+  for (; ack_interval_ > 20us; ack_interval_ = ack_interval_ * 2 / 3)
     acknowledge_segments(static_cast<int>(kBaseRtt / ack_interval_), kBaseRtt);
   EXPECT_GT(delay_window_.get_probe_gain(), 0.7);
 }
 
 TEST_F(PathSignalTest, DelayWindowCoversLessAggregationWhileTheQueueOverflows) {
-  overflow_queue(8ms);
+  overflow_fast_queue(8ms);
   const auto measure_aggregation_size = [this](int loss_interval) {
     for (int burst = 0; burst < 300; ++burst) {
       now_ += 5ms;
-      acknowledge_segments(5, kBaseRtt + 8ms, burst % 5 == 0 ? loss_interval : 0);
+      acknowledge_segments(25, kBaseRtt + 8ms, burst % 5 == 0 ? loss_interval : 0);
     }
     return delay_window_.get_aggregation_size();
   };
   ack_interval_ = 0s;
-  EXPECT_LT(measure_aggregation_size(5), kMss);
-  EXPECT_GT(measure_aggregation_size(0), 3 * kMss);
-}
-
-TEST_F(PathSignalTest, TrainOfAHandshakeRaisesTheInitialWindowOnlyOnAFastLink) {
-  const auto measure_window = [this](Duration ack_interval) {
-    PathModel model(now_, kBaseRtt);
-    DelayWindow window(model, kMss);
-    ack_interval_ = ack_interval;
-    for (int index = 0; index < 4; ++index) {
-      AckSample sample = make_sample(kBaseRtt + index * (ack_interval - 1ms));
-      sample.is_application_limited = true;
-      model.handle_ack(sample, 0);
-      window.handle_ack(sample);
-    }
-    return window.get_window() / kMss;
-  };
-  EXPECT_GT(measure_window(1ms), 80);
-  EXPECT_LT(measure_window(10ms), 36);
+  EXPECT_LT(measure_aggregation_size(25), kMss);
+  EXPECT_GT(measure_aggregation_size(0), 15 * kMss);
 }
 
 TEST_F(PathSignalTest, SevereLossInFewAcksIsAnOverflowOnlyIfItContinues) {
@@ -165,7 +156,7 @@ TEST_F(PathSignalTest, SevereLossInFewAcksIsAnOverflowOnlyIfItContinues) {
   const auto is_next_round_an_overflow = [this] {
     ack_interval_ = kBaseRtt;
     AckSample sample = make_sample(kBaseRtt);
-    sample.acked_bytes = sample.lost_bytes = 100 * kMss;
+    sample.acked_bytes = sample.lost_bytes = 300 * kMss;
     sample.new_hole_count = 1;
     return model_.handle_ack(sample, 0).value().is_overflow();
   };
