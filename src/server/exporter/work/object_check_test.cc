@@ -213,6 +213,24 @@ TEST_F(UnchangedTagTest, ReliesOnTheWriteOfAnotherReplicaOnlyForSeconds) {
   }
 }
 
+TEST_F(UnchangedTagTest, EvictsWithoutADownloadWhileItsOwnExportsWait) {
+  const TestFile file = export_file(make_test_file("log", 100));
+  storage::UploadState exported_state = get_record(file).state;
+  config_.concurrency = 1;
+  replace_disk();
+  run_for(10s);
+  select_fault_ = [](RequestKind kind, const std::string&) {
+    return RequestFault{kind == RequestKind::kPut ? 20s : 1ms};
+  };
+  for (int index = 0; index < 150; ++index) save_file(make_test_file(std::to_string(index), 100));
+  coordinator_->rank = 1;
+  save_file(file);
+  exported_state.manifest->unix_seconds = harness_->get_store().get_unix_seconds();
+  ASSERT_TRUE(harness_->merge_state(file.key, exported_state));
+  EXPECT_TRUE(harness_->run_until([&] { return !has_copy(file); }, 3s));
+  EXPECT_EQ(data_request_counts_[RequestKind::kGet], 0);
+}
+
 using LateMountTest = ExporterFixture;
 
 TEST_F(LateMountTest, EvictsWhatAnotherReplicaExportedBeforeTheMount) {

@@ -172,19 +172,12 @@ class VersionExport final : public Operation<> {
                           }));
   }
 
-  // Spares the other replicas a download directly after the export. A version's first manifest
-  // follows the verified write, and a writer that evicts reads the object if that manifest is late.
+  // Spares the other replicas a download directly after the export.
   [[nodiscard]] CheckDepth select_check_depth() const {
-    const storage::UploadState& state = record_.state;
-    const auto is_within = [this](std::int64_t unix_seconds, Duration max_age) {
-      return std::abs(context_.store.get_unix_seconds() - unix_seconds) < max_age / 1s;
-    };
     const bool may_be_writer = evidence_expiry_time_ != TimePoint{} ||
                                context_.coordinator.get_replica_rank(record_.key.truck) <= 0U;
     const bool has_evidence =
-        !may_be_writer && object_->is_copy && state.is_complete() && state.manifest &&
-        state.manifest->revision == 1 && is_within(state.manifest->unix_seconds, kMaxEvidenceAge) &&
-        is_within(state.completions.front().unix_seconds, kMaxUnreadObjectAge);
+        !may_be_writer && object_->is_copy && is_recently_exported(context_, record_.state);
     return has_evidence ? CheckDepth::kTag : CheckDepth::kContent;
   }
 
@@ -234,6 +227,17 @@ class VersionExport final : public Operation<> {
 };
 
 }  // namespace
+
+// A version's first manifest follows the verified write, and a writer that evicts reads the object
+// if that manifest is late.
+bool is_recently_exported(const Context& context, const storage::UploadState& state) {
+  const auto is_within = [&](std::int64_t unix_seconds, Duration max_age) {
+    return std::abs(context.store.get_unix_seconds() - unix_seconds) < max_age / 1s;
+  };
+  return state.is_complete() && state.manifest && state.manifest->revision == 1 &&
+         is_within(state.manifest->unix_seconds, kMaxEvidenceAge) &&
+         is_within(state.completions.front().unix_seconds, kMaxUnreadObjectAge);
+}
 
 void export_version(Context& context, ManifestWriter& manifests, ContentChecker& checker,
                     storage::UploadRecord record, Callback<> callback) {

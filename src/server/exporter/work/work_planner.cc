@@ -12,12 +12,14 @@ namespace haul::exporter {
 namespace {
 
 // Each size has its own slots, so that huge files delay no small one. The smaller a file is, the
-// more of its time goes to round trips and commits.
-enum SizeClass : std::size_t { kSmall, kSinglePart, kMultipart };
+// more of its time goes to round trips and commits. An eviction that waited behind exports would
+// have to download its object.
+enum SlotClass : std::size_t { kSmall, kSinglePart, kMultipart, kPromptEviction };
 constexpr std::uint64_t kMaxSmallSize = kMebibyte;
 constexpr std::size_t kSmallSlotFactor = 128;
 constexpr std::size_t kSinglePartSlotFactor = 16;
 constexpr std::size_t kMaxSlotCount = 1024;
+constexpr std::size_t kPromptEvictionSlotCount = 256;
 constexpr std::size_t kEventSlotCount = 32;
 
 // A replica waits for the one before it as if that exported at this rate.
@@ -45,7 +47,8 @@ WorkQueue WorkPlanner::make_export_queue() {
   const std::size_t concurrency = context_.config.concurrency;
   return {"an export",
           {std::min(concurrency * kSmallSlotFactor, kMaxSlotCount),
-           std::min(concurrency * kSinglePartSlotFactor, kMaxSlotCount), concurrency},
+           std::min(concurrency * kSinglePartSlotFactor, kMaxSlotCount), concurrency,
+           kPromptEvictionSlotCount},
           {std::bind_front(&WorkPlanner::find_export_work, this),
            std::bind_front(&WorkPlanner::run_export_work, this)}};
 }
@@ -151,6 +154,9 @@ std::optional<Work> WorkPlanner::plan_export(const storage::UploadRecord& record
     return std::nullopt;
   work = add_replica_delay(work, truck, 0);
   work.delay = {};  // Every replica evicts its own copy.
+  if (context_.target->has_reliable_tags() && is_recently_exported(context_, state)) {
+    work.class_index = kPromptEviction;
+  }
   return work;
 }
 
