@@ -63,8 +63,38 @@ this method resolves for small files. They also spare the atomic frees of other 
 
 **Late manifests.** On 40 servers with a slow archive, servers sent 4.4 bytes per byte, because replicas downloaded each object before they evicted it. A write is
 [evidence for 5 s](bugs/early_eviction_trusts_etag.md), counted through the manifest. A full manifest exceeds 64 KiB, so it waited in the upload window behind every
-queued object. Metadata now passes the window, and has connections beyond those of the objects. This cause comes from reading the code; the run was not repeated.
+queued object. Metadata now passes the window, and has connections beyond those of the objects. The other replicas' evictions also shared their slots with exports, and now
+have their own while the evidence lasts. Both causes come from reading the code; the run was not repeated. A replica that is late anyway still downloads: sharing one replica's read needs
+a time in the replicated state, and is not built.
 Sharing TLS sessions among the archive's connections was not measured either. Handshakes take most of the HTTP thread while it opens its 512 connections.
+
+## Result
+
+0.2.1 and `6c0be4e0`, which also has the predicted ACKs and the IP bypass, alternated on an idle machine of 32 vCPUs. Each build was its own generator.
+
+| `server_capacity.py` | 0.2.1 | Now | Ratio of medians | Target |
+|---|---|---|---|---|
+| `production`: CPU-s per GB | 26.5, 35.3, 25.0 | 20.1, 20.1, 26.2 | 0.76 | 0.42 |
+| Its ingest, peer and disk threads, with their interrupts | 12.7, 15.7, 11.7 | 11.1, 11.1, 12.8 | 0.88 | |
+| `production --mix 100x20 --cores 6` | 14.3, 16.1, 15.4 | 13.8, 13.9, 13.5 | 0.90 | 0.42 |
+| Files of 2 kB a second, `--cores 6` | 10,730, 10,880, 14,890 | 16,300, 16,520, 22,410 | 1.52 | 2 |
+| p99 of 100 kB in ms, `--probe-rate 100 --rtt-ms 0 --mix 300x0.5,30x2,40x10` | 131, 123, 141 | 97, 79, 62 | 0.60 | 50 ms |
+| Its median | 22, 21, 35 | 16, 17, 14 | 0.73 | |
+| Disk bytes per byte, `production` | 3.27, 3.39, 3.27 | 3.13, 3.13, 3.05 | | 3.2 |
+
+**Every target but the last is missed, and the back end did not halve.** The third `production` run of the new build spent 0.14 cores on handshakes, which was not traced. With fast trucks the
+disk threads fell from 1.01 to 0.81 cores, less than the half above, and the peer threads stayed at 1.5 of 4.0 busy cores. They are the next item there; how much of that is interrupts
+was not profiled.
+
+Single runs on the loaded machine, with the changes of this entry but not those of the packet path:
+
+| CPU-s per GB | Other | Now |
+|---|---|---|
+| `--mix 100x20 --scale 0.4 --export`, three cores | 0.2.1: 26.8 | 24.2 |
+| `--servers 12 --cores 4 --scale 0.45`, nearly saturated | 0.2.1: 77.2 | 74.1; the disk threads took 0.42 cores instead of 0.67 |
+| `--plain --paced --rtt-ms 0 --scale 0.3` | MinIO: 23.2 | 31.9 |
+
+Scaling is still not shown. One server took 4.0 Gbit/s on two cores and 4.8 on eight, where a generator thread was saturated and the ingest thread took 0.09 cores.
 
 ## Tried or considered
 

@@ -4,7 +4,8 @@
 
 At 0.2.1 three replicas cost 24 CPU-seconds per GB, and the target is 0.42 of that. A study put the ingest, disk and peer threads at 19 of 39 on a contended host, and a
 standalone model of a replicated log at 5. The plan was that log: one buffer from decryption to the disks and peers, one sync and one acknowledgement per
-block, and an index derived from the blocks ([model](blocks-and-chunks.md)). **It is not built.** The profile below bounds its gain at about a tenth.
+block, and an index derived from the blocks ([model](blocks-and-chunks.md)). **It is not built.** The profile below bounds its gain at about a tenth, and
+[a later one](back-end-cost.md) agrees.
 
 ## Where the time is
 
