@@ -53,6 +53,26 @@ The other changes were not measured alone. The 17 seeds are chaotic: `crowded_wi
 All changes but the yield's apply only from 20 Mbit/s. Below that they gained nothing on roads, and moved several tests that are near their limits
 (a throttled SIM, a volatile cell, handovers behind a proxy) and transport seed 834 across them. The controller has three constants more, not fewer.
 
+## Results on seeds that guided no change
+
+Only `crowded_wifi_9000073`, the known outlier, was among the 17.
+
+| Simulated: median, p90, p99 or worst | Before | Now | Target |
+|---|---|---|---|
+| 200 arrivals from 9000000 | 1.013, 1.055; worst 1.84 | 1.013, 1.043; worst 1.13 | 1.05; 1.25 |
+| Of those, over 1.05 times `bbr` | 3 | 0 | 0 |
+| 30 arrivals from 9100000 | 1.020, 1.075; worst 1.45 | 1.019, 1.069; worst **1.45** | |
+| 30 of crowded Wi-Fi from 9100000 | 1.019, 1.043; worst 1.16 | 1.019, **1.076**; worst 1.14 | |
+| 500 roads from 9000000 | 1.050, 1.145, 1.315 | **1.049, 1.144, 1.284** | 1.04, 1.12, 1.25 |
+
+The first two rows and the last compare with [expiring-verdicts.md](expiring-verdicts.md), so they include other changes of the transport.
+
+On real packets, at -O1 on eight reserved cores of a busy machine, `depot_approach` took 18.23, 18.81 and 18.89 s, alternating with 18.32, 18.56 and 18.60 s
+before; two further runs took 17.91 and 18.39 s. That shows no gain. Two runs of `shared_cell_cubic` took 0.59 and 0.93 shares.
+
+Transport seeds 1 to 3,000 fail P2 in 113 and 835, and so does the stored seed 41015470. `stripped` beside CUBIC takes 1.70 shares on the test's seeds, above its
+regression limit of 1.62. A build without these changes gives the same pauses in 113 and 41015470, and the same share. On 30 other seeds that cell takes 1.65, and took 1.43 at 879b7a24.
+
 ## What failed
 
 | Design | Result |

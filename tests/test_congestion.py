@@ -61,7 +61,7 @@ def test_own_loss_in_a_short_queue_is_not_taken_for_other_flows(family, seed):
 
 
 def test_rare_depot_is_as_fast_as_with_bbr():
-    ratio = measure_time_over_bbr("crowded_wifi", 111)
+    ratio = measure_time_over_bbr("arrival", 9_100_020)
     if ratio > congestion_study.MAX_TIME_OVER_BBR:
         pytest.xfail(f"ratio={ratio:.2f}; see journal/bugs/congestion_targets_are_missed.md")
 
