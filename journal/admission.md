@@ -57,6 +57,17 @@ second, and commits under 100 Mbit/s for 11 s. Accepting them while the backlog 
 
 ## What limits the rate
 
+Three servers on one processor of a busy host; 3,000 trucks offer twice what 300 fast ones commit.
+
+| Version | Share of that rate | Reopened connections in 24 s | Longest commit gap |
+|---|---|---|---|
+| Before (one run) | 17% | 34,891 | 13 s |
+| With admission (two runs) | 61%; 65% | 1,684; 699 | 17 s; 15 s |
+| The same while a profiler runs and the metrics are scraped (one run) | 42% | 286 | 16 s |
+| Probably with a trial controller that waited 300 ms and cut less (one run) | 35% | 3,909 | 24 s |
+
+An agent's urgent files of 100 kB took 0.27 s on the idle cluster. Under that load, 24 took 0.54 s at the median and 2.6 s at worst. Its backlog was saved 0.9 s after the load had ended.
+
 The rest of the 90% is not idle time: the processor is saturated, and a slow truck costs more per byte. Before the longer batches and the predicted ACKs, 600 trucks of 0.52 Mbit/s
 used the processor that 300 trucks of 2.3 Mbit/s use. 42% went to the packet threads, where each of 37,000 packets a second arrived alone and drew 0.55 ACKs, and 55% to the ingest, disk and peer
 threads. Under overload, a slow truck's batches now wait for 1 s instead of 500 ms: together with the last controller, that gave 360 Mbit/s against 260. Longer ones would exceed the 1.25 s

@@ -159,6 +159,9 @@ Growth under a limit of 67.1 MB, one run each on a busy host:
 |---|---|---|
 | Before | 92 to 109 MB | 218 MB |
 | 60% of the limit, 40 kB per pool | 63 MB | 74 MB |
+| 57%, 50 kB per pool, and a smaller scrape | 57 MB | 67 MB |
+
+5,000 idle trucks with three links beside 100 fast ones with 1% loss grew it by 75 MB, which is 111%. The unsynced bytes and the store's batch buffer do not shrink with the others; that is the likely cause.
 
 **The flaky test** (108.76 MB against 108.24) was not traced to one change. Its bound allowed 10 kB for an open upload, and a heap profile shows about 20 kB before any buffer of the
 transport: 2.7 in the replica's writer, 2.3 in the entry's, 4 in the store's tables, 4 in the append batcher and 7 in the store's batch buffer, which pads each piece. The bound held
