@@ -63,9 +63,14 @@ Only `crowded_wifi_9000073`, the known outlier, was among the 17.
 | Of those, over 1.05 times `bbr` | 3 | 0 | 0 |
 | 30 arrivals from 9100000 | 1.020, 1.075; worst 1.45 | 1.019, 1.069; worst **1.45** | |
 | 30 of crowded Wi-Fi from 9100000 | 1.019, 1.043; worst 1.16 | 1.019, **1.076**; worst 1.14 | |
+| 50 more from 9200000 | 1.015, 1.068; worst 1.30 | 1.016, 1.066; worst **1.57** | |
+| 100 depots from 9000000: over 1.05 times `bbr` | 9, up to 1.40 | **3, up to 1.63** | 0 |
 | 500 roads from 9000000 | 1.050, 1.145, 1.315 | **1.049, 1.144, 1.284** | 1.04, 1.12, 1.25 |
 
-The first two rows and the last compare with [expiring-verdicts.md](expiring-verdicts.md), so they include other changes of the transport.
+**Crowded Wi-Fi gains nothing on unseen seeds, and its worst runs are slower**: `crowded_wifi_9000065` went from about 1.3 to 2.56 times its ideal (not traced). The changes
+stay for the arrivals. What stands in the way is the yield: a wrong confirmation costs seconds, and each cheaper experiment that was tried let the truck starve a policer's other flows.
+
+The rows from 9000000 compare with [expiring-verdicts.md](expiring-verdicts.md), so they include other changes of the transport.
 
 On real packets, at -O1 on eight reserved cores of a busy machine, `depot_approach` took 18.23, 18.81 and 18.89 s, alternating with 18.32, 18.56 and 18.60 s
 before; two further runs took 17.91 and 18.39 s. That shows no gain. Two runs of `shared_cell_cubic` took 0.59 and 0.93 shares.
