@@ -11,6 +11,7 @@ from harness.export_checks import (check_downloads, check_target, make_config, w
                                    write_files)
 from harness.export_targets import S3Target, find_minio
 from harness.ingest_tier import IngestTier, read_status
+from harness.releases import get_previous_binary
 from harness.testbed import DEFAULT_TRUCK
 
 pytestmark = pytest.mark.skipif(not find_minio(), reason="needs minio")
@@ -59,6 +60,28 @@ def test_only_small_files_cross_between_servers(testbed, target):
     assert tier.sum_metric(CHUNKED_METRIC) == 40_000_000
     assert sum_replicated_bytes(tier, "size") == 1000
     assert tier.sum_metric("cluster_sent_bytes_total") < 2_000_000
+
+
+def test_truck_of_the_previous_release_replicates(testbed, target):
+    tier = start_tier(testbed, target)
+    files = write_files(testbed, {"front.mp4": 5_000_000})
+    testbed.get_credentials("truck", DEFAULT_TRUCK)
+    new_binary, testbed.binary = testbed.binary, get_previous_binary()
+    tier.send_files(list(files))
+    testbed.binary = new_binary
+    assert sum_replicated_bytes(tier, "old_truck") == 5_000_000
+    assert tier.sum_metric("written_chunks_total") == 0
+
+
+def test_hold_keeps_the_chunks_of_an_unfinished_upload(testbed, target):
+    tier = start_tier(testbed, target, is_slow=True)
+    client, entry = start_chunked_send(tier, write_files(testbed, {"front.mp4": 60_000_000}))
+    client.kill()
+    result = entry.run_admin("hold add", "--truck", DEFAULT_TRUCK, "--case", "case-1")
+    assert result.returncode == 0, result.stderr
+    keys = target.list_chunk_keys()
+    assert entry.run_admin("erase", "--truck", DEFAULT_TRUCK, "--yes").returncode != 0
+    assert keys and set(keys) <= set(target.list_chunk_keys())
 
 
 def test_upload_resumes_from_the_chunks_of_a_wiped_entry_server(testbed, target):
