@@ -120,6 +120,34 @@ def test_erase_deletes_the_chunks_of_an_unfinished_upload(testbed, target):
     wait_until(lambda: not target.list_chunk_keys(), "the deletion of the chunks")
 
 
+def test_erase_directly_after_a_rebuild_deletes_the_chunks(testbed, target):
+    tier = start_tier(testbed, target, is_slow=True)
+    client, _ = start_chunked_send(tier, write_files(testbed, {"front.mp4": 60_000_000}))
+    tier.kill()
+    client.kill()
+    for server in tier.servers:
+        shutil.rmtree(server.data_directory)
+    tier.start()
+    wait_until(lambda: tier.servers[0].run_admin("erase", "--truck", DEFAULT_TRUCK,
+                                                 "--yes").returncode == 0, "the erasure")
+    assert not target.list_chunk_keys()
+
+
+@pytest.mark.parametrize("command", [["erase", "--truck", DEFAULT_TRUCK, "--yes"],
+                                     ["archive verify"]])
+def test_chunks_that_a_copy_of_the_archive_brings_back_are_deleted(testbed, target, command):
+    tier = start_tier(testbed, target, is_slow=True)
+    files = write_files(testbed, {"front.mp4": 20_000_000})
+    client, _ = start_chunked_send(tier, files)
+    key = target.list_chunk_keys()[0]
+    assert client.wait() == 0, client.describe()
+    check_export(tier, target, files)
+    target.replace_object(key, b"copied from the former archive")
+    result = tier.servers[0].run_admin(*command)
+    assert result.returncode == 0, result.stderr
+    assert not target.list_chunk_keys()
+
+
 def test_the_setting_needs_eviction(testbed, target):
     config_path = testbed.make_path("server.toml")
     config_path.write_text(make_config(target, SETTINGS + "\nevict = false"))

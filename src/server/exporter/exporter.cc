@@ -1,5 +1,6 @@
 #include "server/exporter/exporter.h"
 
+#include "server/exporter/chunks/chunk_recovery.h"
 #include "server/exporter/core/version_rules.h"
 #include "server/exporter/identity/archive_monitor.h"
 #include "server/exporter/identity/archive_owner.h"
@@ -200,7 +201,13 @@ class StoreExporter final : public Exporter {
 
   void restore_index(catalog::RestoreScope scope, Callback<> callback) override {
     if (!context_.target) return post_result(callback, Expected<>());
-    rebuild_.restore_index(scope, std::move(callback));
+    rebuild_.restore_index(scope, [this, scope, callback = std::move(callback)](Expected<> result) {
+      if (!result || scope == catalog::RestoreScope::kRecent || !context_.archive.is_readable() ||
+          chunks_.get_support() == catalog::ChunkSupport::kDisabled) {
+        return callback(std::move(result));
+      }
+      restore_chunk_attempts(context_, callback);
+    });
   }
 
   [[nodiscard]] bool is_identity_verified() const override {

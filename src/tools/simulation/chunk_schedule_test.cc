@@ -148,6 +148,22 @@ TEST_F(ChunkScheduleTest, ReplicasExportTheChunksOfAServerThatWasWipedAfterTheCo
   expect_latest(next_, file_);
 }
 
+// The audit compares the second attempt's offsets with the first one's.
+TEST_F(ChunkScheduleTest, NewAttemptOpensAtTheChunksBesideAFullDisk) {
+  cluster_.get_archive().get_conditions().refused_key_part = "truck-0/";
+  storage::SimulatedDisk& disk = cluster_.get_server(other_).get_disk();
+  disk.get_conditions().capacity_bytes = disk.get_used_bytes();
+  ASSERT_TRUE(upload_file(file_));
+  cluster_.crash_server(entry_, CrashKind::kKill);
+  cluster_.get_truck(0).kill_process();
+  cluster_.get_truck(0).start_process();
+  cluster_.get_truck(0).enqueue_file(file_);
+  cluster_.run_for(4s);
+  disk.get_conditions() = {};
+  cluster_.get_archive().get_conditions() = {};
+  ASSERT_TRUE(cluster_.start_server(entry_));
+}
+
 TEST_F(ChunkScheduleTest, UploadContinuesByReplicationWhileTheArchiveIsDown) {
   const TimePoint start_time = cluster_.get_world().get_time();
   upload_until(500'000);

@@ -319,8 +319,12 @@ class Auditor {
                return other->is_present() && other->key == object->key;
              });
     });
+    const bool has_lost_chunk =
+        std::ranges::any_of(find_chunks(world_.get_files(), cluster_.get_archive(), key),
+                            [](const ArchivedChunk& chunk) { return chunk.object->is_damaged; });
     return std::ranges::any_of(objects, [&](const ArchivedObject* object) {
-      return object->is_present() && !(has_lost_object && matches_other_version(*object, key));
+      return object->is_present() &&
+             !((has_lost_object || has_lost_chunk) && matches_other_version(*object, key));
     });
   }
 

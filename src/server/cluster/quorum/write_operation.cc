@@ -336,9 +336,16 @@ bool WriteOperation::request_write_back(std::uint64_t size) {
   }
   // A silent or slow source proves nothing, so that wait ends only with the operation's timeout.
   const std::size_t quorum_size = get_quorum_size(followers_.size());
+  // A witness of a commit holds no byte until it has restored the chunks.
+  const catalog::ChunkArchive* chunks = context_.find_chunk_archive();
+  const bool may_have_chunks =
+      chunks != nullptr && chunks->get_support() != catalog::ChunkSupport::kDisabled;
+  const bool may_restore_chunks =
+      may_have_chunks && quorum_.get_highest(&WriteStatus::held_size) < size;
   return quorum_.can_restore_commit() || awaits_quorum || answering_count < quorum_size ||
          are_two_sources_briefly_silent(context_, stream_.opening.key) ||
-         (candidate_count >= quorum_size && context_.now - progress_time_ < timeout);
+         (candidate_count >= (may_restore_chunks ? 1 : quorum_size) &&
+          context_.now - progress_time_ < timeout);
 }
 
 // `resume_state` is beyond `committed_size` if this server has staged bytes.

@@ -90,7 +90,11 @@ void ChunkScrub::examine_chunk(const std::string& object_key) {
                            make_chunk_directory(context_.archive.get_layout(), header->key)))
           return end(make_error(ErrorCause::kDamaged, "chunk {} has a damaged header", object_key));
         if (context_.coordinator.get_replica_rank(header->key.truck) != 0U) return end({});
-        sweep_chunks(context_, header->key, end);
+        sweep_chunks(context_, header->key,
+                     [this, key = header->key, end](const Expected<>& result) {
+                       if (!result && result.error().is_temporary()) schedule_sweeps(key);
+                       end(result);
+                     });
       });
 }
 

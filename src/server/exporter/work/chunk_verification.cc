@@ -27,7 +27,8 @@ class ChunkVerification final : public Operation<VerificationResult> {
 
  private:
   void check_record() {
-    if (record_.state.is_removed())
+    if (record_.state.find_chunks() == nullptr &&
+        context_.coordinator.get_replica_rank(key_.truck) == 0U)
       return sweep_chunks(context_, key_,
                           bind_step([this](const Expected<>& result) { report_result(result); }));
     const storage::ChunkSet* chunks = record_.state.find_chunks();
@@ -62,7 +63,7 @@ class ChunkVerification final : public Operation<VerificationResult> {
 }  // namespace
 
 bool needs_chunk_verification(const storage::UploadState& state) {
-  return state.find_chunks() != nullptr || (state.is_removed() && !state.chunk_sets.empty());
+  return !state.chunk_sets.empty();
 }
 
 void verify_chunks(Context& context, const upload::VersionKey& key,

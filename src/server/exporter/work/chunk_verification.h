@@ -5,7 +5,7 @@
 
 namespace haul::exporter {
 
-// The record relies on chunks, or is removed and has had some.
+// The version has, or has had, chunks.
 bool needs_chunk_verification(const storage::UploadState& state);
 
 // Deletes the chunks that a copy of the archive has brought back. Missing ones are a defect unless

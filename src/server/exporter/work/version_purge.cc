@@ -49,7 +49,8 @@ class VersionPurge final : public Operation<std::vector<std::string>> {
     if (const Expected<> writable = context_.archive.check_writable(); !writable) {
       return finish(make_unexpected(writable.error()));
     }
-    if (has_deletable_chunks(get_state()) && !std::exchange(are_chunks_deleted_, true))
+    // A copy of the archive may have brought back chunks whose deletion is recorded.
+    if (!get_state().chunk_sets.empty() && !std::exchange(are_chunks_deleted_, true))
       return delete_chunks(context_, committed_.version,
                            bind_success_step([this] { inspect_archive(); }));
     if (!get_state().is_removed()) return write_manifest();
