@@ -111,5 +111,6 @@ content in `NAME.overwritten`, by the invariant. A smaller database still gets a
 - A spool that expendable files kept at `min_free_space` never had room for a capture. Their size now counts as free. Raising the reclaimer's target
   instead would delete 1 GiB of recordings for a log of any size. Until the first scan has listed them, they do not count.
 - The search for the end of a preallocated log stopped after 4 MiB of written zeros. It now also reads the last block, and each poll reads 4 MiB further.
-- A backup in `state_dir` waited for the next start if the spool had no space, as when the capture of the same log filled it. It is now retried every 5 s.
+- A backup in `state_dir` waited for the next start if the spool had no space, as when the capture of the same log filled it. It is now retried every 5 s,
+  and [continues its log from there](bugs/waiting_backup_loses_its_name.md).
 - The gap record of an uncaptured generation had size 0. The header now keeps the lost size.

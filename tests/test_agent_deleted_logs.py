@@ -84,6 +84,14 @@ def list_log_names(agent):
             if not version["name"].endswith(".gap")]
 
 
+def check_backup_continues_log(agent, expected_content):
+    expected_hash = hashlib.sha256(expected_content).hexdigest()
+    wait_until(lambda: expected_hash in agent.list_complete_hashes(), "the complete log")
+    assert list_log_names(agent) == ["engine.log"]
+    wait_until(lambda: not list(agent.state_directory.rglob("*.deleted")), "the backup's removal")
+    assert not list(agent.spool.rglob("*.deleted"))
+
+
 def make_hiding_wrapper(directory):
     """A command prefix that makes `directory` empty, as ProtectHome= does."""
     return ["unshare", "--mount", "sh", "-c", 'mount -t tmpfs tmpfs "$0" && exec "$@"',
@@ -427,6 +435,68 @@ def test_open_deleted_log_survives_a_clean_stop_without_space_for_a_copy(testbed
     if source != "state_dir_at_second_start":
         assert list_log_names(agent) == ["engine.log"]
     assert not list(agent.state_directory.rglob("*.deleted"))
+
+
+@pytest.mark.privileged
+@pytest.mark.parametrize("restart_signal", [None, signal.SIGTERM, signal.SIGKILL])
+@pytest.mark.parametrize("filler_size", [0, 12_000_000])
+def test_backup_continues_its_log_while_the_capture_leaves_no_space(
+        testbed, filler_size, restart_signal):
+    agent = Agent(open_route(testbed), 'rule = [{pattern = "*.log", follow = true}]\n')
+    mount_ext4(testbed, agent.spool)
+    path = agent.spool / "engine.log"
+    content = os.urandom(16_000_000)
+    captured_size = 8_000_000
+    agent.start()
+    agent.run_control("pause")
+    with path.open("wb", buffering=0) as writer:
+        writer.write(content[:captured_size])
+        agent.wait_for_capture(content[:captured_size])
+        with agent.suspend_process():
+            writer.write(content[captured_size:])
+            path.unlink()
+        assert agent.process.stop() == 0
+    [backup_path] = agent.state_directory.rglob("*.deleted")
+    (agent.spool / "filler.tmp").write_bytes(bytes(filler_size))
+    agent.start()
+    agent.wait_for_log("stays in state_dir")
+    if restart_signal:
+        if filler_size > 0:
+            wait_until(lambda: has_header_bytes(agent, backup_path.name.encode()),
+                       "the backup's path in the capture header")
+        else:
+            wait_until(lambda: not backup_path.exists(), "the removal of the captured backup")
+        agent.process.send_signal(restart_signal)
+        agent.process.wait()
+        agent.start()
+    agent.run_control("resume")
+    check_backup_continues_log(agent, content)
+
+
+@pytest.mark.privileged
+def test_backup_continues_its_complete_uncaptured_log_in_a_full_spool(testbed):
+    agent = Agent(open_route(testbed),
+                  'rule = [{pattern = "*.log", follow = true, capture = false}]\n')
+    mount_ext4(testbed, agent.spool)
+    path = agent.spool / "engine.log"
+    content = b"sent"
+    with path.open("wb", buffering=0) as writer:
+        writer.write(content)
+        agent.start()
+        wait_until(lambda: agent.fetch_text("engine.log", "--partial"), "the first bytes")
+        agent.run_control("pause")
+        [capture_path] = agent.spool.glob(".haul-captures/" + "?" * 16)
+        incomplete_header = capture_path.read_bytes()
+        # Root may also fill the reserved blocks, so that the log's own blocks do not suffice.
+        with suppress(OSError):
+            (agent.spool / "filler.tmp").write_bytes(bytes(40_000_000))
+        path.unlink()
+    wait_until(lambda: capture_path.read_bytes() != incomplete_header, "the complete header")
+    assert agent.process.stop() == 0
+    agent.start()
+    agent.wait_for_log("stays in state_dir")
+    agent.run_control("resume")
+    check_backup_continues_log(agent, content)
 
 
 @pytest.mark.privileged

@@ -60,6 +60,29 @@ CaptureHeader make_uncaptured_header(const FileRecord& record) {
   return header;
 }
 
+// Null unless the source is a copy outside the spool, and the capture has all of its bytes.
+std::shared_ptr<SpoolFile> find_captured_copy(const GenerationState& state) {
+  const CaptureHeader& header = state.header;
+  const bool is_captured = header.captured_size == header.stat.size &&
+                           header.start_offset + header.captured_size == state.version.stat.size;
+  return header.has_outside_copy && is_captured ? state.source : nullptr;
+}
+
+struct CaptureRemoval {
+  bool is_gone = false;
+  bool needs_unlink = false;
+};
+
+CaptureRemoval remove_capture(SpoolFileSystem& spool, const std::string& path,
+                              CaptureFile* capture) {
+  // A failed CaptureFile::create_file() may have left a file without a header.
+  if (capture == nullptr) return {false, spool.read_stat(path) && !spool.remove_file(path)};
+  const bool is_unlinked =
+      spool.remove_file(path) && spool.sync_directory(std::string(kCaptureDirectory));
+  const bool is_erased = !is_unlinked && capture->erase_content();
+  return {is_unlinked || is_erased, is_erased};
+}
+
 }  // namespace
 
 struct CaptureTable::LoadResult {
@@ -184,6 +207,7 @@ void CaptureTable::sync_captures() {
   const TimePoint time = std::ranges::min(generations_ | std::views::transform(get_sync_time));
   if (context_.now < time) return schedule_update(time);
   std::vector<CaptureSync> syncs;
+  std::vector<std::shared_ptr<SpoolFile>> captured_copies;  // For each of `syncs`.
   std::vector<std::pair<Generation*, GenerationState>> snapshots;
   for (Generation& generation : generations_) {
     if (context_.now < get_sync_time(generation)) continue;
@@ -202,11 +226,20 @@ void CaptureTable::sync_captures() {
     syncs.push_back({generation.state.capture, header.id,
                      is_appended ? std::optional(generation.durable_size) : std::nullopt,
                      header.captured_size, header.stat.modification_time_ns});
+    captured_copies.push_back(find_captured_copy(generation.state));
   }
   is_syncing_ = true;
   jobs_.submit_job(
-      [journal = journal_, settings = make_settings(), syncs = std::move(syncs)] {
-        return journal->sync_captures(*settings.spool, *settings.captures, syncs);
+      [journal = journal_, settings = make_settings(), syncs = std::move(syncs),
+       captured_copies = std::move(captured_copies),
+       remove_redundant_backup = context_.config.remove_redundant_backup] {
+        std::vector<bool> results =
+            journal->sync_captures(*settings.spool, *settings.captures, syncs);
+        for (std::size_t index = 0; index < results.size(); ++index) {
+          if (results[index] && captured_copies[index] && remove_redundant_backup)
+            remove_redundant_backup(*captured_copies[index]);
+        }
+        return results;
       },
       [this, snapshots = std::move(snapshots)](const std::vector<bool>& results) {
         is_syncing_ = false;
@@ -281,16 +314,16 @@ void CaptureTable::remove_generation(Generation& generation, std::function<void(
   generation.removal = [this, &generation, completion = std::move(completion)] {
     const std::string path = make_capture_path(generation.get_header().id);
     jobs_.submit_job(
-        [spool = context_.config.file_system, path, capture = generation.state.capture] {
-          // A failed CaptureFile::create_file() may have left a file without a header.
-          if (!capture)
-            return std::pair(false, spool->read_stat(path) && !spool->remove_file(path));
-          const bool is_unlinked =
-              spool->remove_file(path) && spool->sync_directory(std::string(kCaptureDirectory));
-          const bool is_erased = !is_unlinked && capture->erase_content();
-          return std::pair(is_unlinked || is_erased, is_erased);
+        [spool = context_.config.file_system, path, capture = generation.state.capture,
+         saved_source = generation.is_saved ? generation.state.source : nullptr,
+         remove_redundant_backup = context_.config.remove_redundant_backup] {
+          const CaptureRemoval removal = remove_capture(*spool, path, capture.get());
+          // A capture that remains needs its source at the next start.
+          if (saved_source && remove_redundant_backup && (removal.is_gone || !capture))
+            remove_redundant_backup(*saved_source);
+          return removal;
         },
-        [this, &generation, path, completion](std::pair<bool, bool> result) {
+        [this, &generation, path, completion](CaptureRemoval result) {
           const auto [is_gone, needs_unlink] = result;
           if (needs_unlink && erased_paths_.size() < kMaxGenerationCount)
             erased_paths_.push_back(path);

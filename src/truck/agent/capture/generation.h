@@ -57,6 +57,7 @@ struct Generation {
   const Rule* rule = nullptr;                  // Null without a LogTransfer.
   std::optional<std::uint64_t> record_number;  // For the transfer after a reload.
   bool is_requested = false;
+  bool is_saved = false;  // Set just before its removal.
   bool is_gap_saved = false;
   std::function<void()> change_handler;
 

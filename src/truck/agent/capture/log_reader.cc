@@ -455,10 +455,10 @@ Expected<> LogReader::attach_source(const Comparison& comparison, const std::str
 }
 
 void LogReader::end_generation(const CaptureSettings& settings, const CopyScope& scope) {
-  if (!header_.is_complete) attach_outside_copy(settings, scope);
+  const bool may_lack_bytes = !header_.is_complete || header_.captured_size < header_.stat.size;
+  if (may_lack_bytes) attach_outside_copy(settings, scope);
   if (state_.source) return;
-  if (header_.gap_cause == GapCause::kNone &&
-      (!header_.is_complete || header_.captured_size < header_.stat.size))
+  if (header_.gap_cause == GapCause::kNone && may_lack_bytes)
     header_.gap_cause = get_interruption_cause();
   header_.lost_size = header_.stat.size - header_.captured_size;
   header_.stat.size = header_.captured_size;

@@ -44,6 +44,9 @@ struct AgentConfig {
                                      const std::vector<FileRecord>& records)>
       recover_logs;
   CopyFinder find_copies;  // May be null.
+  // Blocks. Deletes `source`, whose bytes are all saved or durably captured, if it is a backup in
+  // the state directory. May be null.
+  std::function<void(SpoolFile& source)> remove_redundant_backup;
   // For --once: a failed file is not tried again, and only an on_request rule causes a control
   // connection.
   bool runs_once = false;

@@ -2,12 +2,16 @@
 
 #include <absl/strings/numbers.h>
 #include <absl/strings/str_split.h>
+#include <fcntl.h>
 #include <spdlog/spdlog.h>
+#include <sys/file.h>
 
+#include <cerrno>
 #include <thread>
 
 #include "truck/agent/core/spool_path.h"
 #include "truck/agent/io/posix_spool.h"
+#include "truck/agent/io/posix_spool_file.h"
 #include "truck/agent/spool/file_monitor.h"
 #include "truck/agent/state/backup_path.h"
 #include "truck/agent/state/quarantine.h"
@@ -110,6 +114,18 @@ void remove_backups(const fs::path& root, const OpenLog& log) {
   }
 }
 
+// The path of `file` relative to kBackupDirectory. Empty unless it is a backup in that directory.
+std::string find_backup_path(const fs::path& state_directory, SpoolFile& file) {
+  const fs::path path = file.read_path();
+  if (!has_backup_suffix(path.native())) return {};
+  std::error_code error;
+  const fs::path relative_path = fs::relative(path, state_directory / kBackupDirectory, error);
+  return relative_path.empty() || *relative_path.begin() == ".." ? "" : relative_path.native();
+}
+
+// Until `backup` is closed, restore_backups() skips it.
+void lock_backup(const SpoolFile& backup) { ::flock(backup.get_descriptor(), LOCK_SH); }
+
 // Returns the number of those that stay.
 std::size_t restore_backups(const fs::path& directory, const fs::path& spool_directory,
                             spdlog::level::level_enum level) {
@@ -117,7 +133,13 @@ std::size_t restore_backups(const fs::path& directory, const fs::path& spool_dir
   std::size_t waiting_count = 0;
   for (const std::string& path : list_paths<fs::recursive_directory_iterator>(directory)) {
     if (!has_backup_suffix(path)) continue;
-    const Expected<> result = backups->open_file(path).and_then(
+    const auto backup = backups->open_file(path);
+    if (backup && ::flock((*backup)->get_descriptor(), LOCK_EX | LOCK_NB) != 0 &&
+        errno == EWOULDBLOCK) {
+      ++waiting_count;
+      continue;
+    }
+    const Expected<> result = backup.and_then(
         [&](const auto& file) { return write_backup(spool_directory, *file, path); });
     if (result && backups->remove_file(path) && backups->sync_directory(get_directory(path)))
       continue;
@@ -176,6 +198,10 @@ std::vector<OpenLog> LogRecovery::recover_logs(std::vector<LogLocation> location
   std::ranges::copy(reopen_logs(search, locations), std::back_inserter(logs));
   convert_unsent_bytes(*this, records);
   for (const OpenLog& log : logs) {
+    if (!find_backup_path(state_directory, *log.file).empty()) {
+      lock_backup(*log.file);
+      continue;
+    }
     remove_backups(search.spool_directory, log);
     remove_backups(state_directory / kBackupDirectory, log);
   }
@@ -187,6 +213,34 @@ std::vector<OpenLog> LogRecovery::recover_logs(std::vector<LogLocation> location
 void LogRecovery::restore_waiting_backups() const {
   *waiting_backup_count = restore_backups(state_directory / kBackupDirectory,
                                           search.spool_directory, spdlog::level::debug);
+}
+
+bool LogRecovery::visit_waiting_backups(const std::string& log_name,
+                                        const CopyVisitor& visitor) const {
+  const fs::path directory = state_directory / kBackupDirectory / get_directory(log_name);
+  for (const std::string& name : list_paths<fs::directory_iterator>(directory)) {
+    if (!has_backup_suffix(name)) continue;
+    const std::string suffix = name.substr(name.rfind('.', name.rfind('.') - 1));
+    if (name != make_hidden_backup_name(log_name, suffix, BackupKind::kComplete)) continue;
+    const fs::path path = directory / name;
+    FileDescriptor descriptor(::open(path.c_str(), O_RDONLY | O_CLOEXEC | O_NOFOLLOW | O_NONBLOCK));
+    if (!descriptor.is_valid()) continue;
+    const auto backup =
+        make_posix_spool_file(std::move(descriptor), path, std::make_shared<WriteCloseCounter>(),
+                              search.close_descriptor);
+    lock_backup(*backup);
+    // With a unique `directory` and no modification time, it never starts an unread generation.
+    if (visitor({.file = backup, .directory = path})) return true;
+  }
+  return false;
+}
+
+void LogRecovery::remove_redundant_backup(SpoolFile& source) const {
+  const std::string path = find_backup_path(state_directory, source);
+  if (path.empty()) return;
+  const auto backups = make_unwatched_spool(state_directory / kBackupDirectory);
+  // After a failure, it is restored and saved again.
+  if (backups->remove_file(path)) std::ignore = backups->sync_directory(get_directory(path));
 }
 
 void LogRecovery::preserve_logs(const std::vector<OpenLog>& logs) const {

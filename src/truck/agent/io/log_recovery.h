@@ -4,6 +4,7 @@
 
 #include <atomic>
 
+#include "truck/agent/core/capture_file_system.h"
 #include "truck/agent/io/descriptor_store.h"
 #include "truck/agent/io/moved_logs.h"
 
@@ -22,6 +23,12 @@ struct LogRecovery {
                                                   const std::vector<FileRecord>& records) const;
   // Moves the waiting backups into the spool if it has space for them now. A scan then finds them.
   void restore_waiting_backups() const;
+  // As a CopyFinder, for the complete waiting backups of the log `log_name`. Each stays in the
+  // state directory while it is open. Returns true if `visitor` has ended the search.
+  [[nodiscard]] bool visit_waiting_backups(const std::string& log_name,
+                                           const CopyVisitor& visitor) const;
+  // See AgentConfig::remove_redundant_backup.
+  void remove_redundant_backup(SpoolFile& source) const;
   // Call it when the process ends, after the agent's destruction. It backs up each deleted log with
   // uncaptured bytes, and leaves the descriptors that are still needed in the store.
   void preserve_logs(const std::vector<OpenLog>& logs) const;

@@ -310,7 +310,13 @@ class Service {
         .identity = configuration_.credentials->get_identity(),
         .install_certificate = std::bind_front(install_certificate, settings.credentials_directory),
         .recover_logs = std::bind_front(&LogRecovery::recover_logs, make_log_recovery()),
-        .find_copies = CopySearch{make_log_recovery().search},
+        .find_copies =
+            [recovery = make_log_recovery(), search = CopySearch{make_log_recovery().search}](
+                const CopyQuery& query, const CopyVisitor& visitor) {
+              if (!recovery.visit_waiting_backups(query.log_name, visitor)) search(query, visitor);
+            },
+        .remove_redundant_backup =
+            std::bind_front(&LogRecovery::remove_redundant_backup, make_log_recovery()),
         .runs_once = runs_once_,
         .has_udp_headers = settings.startup.network == runtime::NetworkKind::kUdp};
   }

@@ -292,7 +292,7 @@ void LogTransfer::end_generation(TransferOutcome outcome, bool keeps_record) {
   const std::uint64_t number = get_record().number;
   Generation& generation = *std::exchange(generation_, nullptr);
   file_.stat = generation.state.version.stat;
-  const bool was_saved = is_saved();
+  const bool was_saved = generation.is_saved = is_saved();
   const bool is_unused = generation.is_opening && !get_record().upload_id;
   finish(outcome);
   if (keeps_record || (generation.is_opening && !is_unused))
