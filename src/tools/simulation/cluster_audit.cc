@@ -313,18 +313,23 @@ class Auditor {
 
   // Another version may have an object with the same bytes.
   bool has_own_object(const upload::VersionKey& key, std::uint64_t size) {
+    // The only disk may have been wiped between its PUT and its record, which nothing can repeat.
+    const auto has_export_record = [&](SyncedState& disk) {
+      return !disk.find_record(key).value_or(storage::UploadRecord{}).state.exports.empty();
+    };
+    if (std::ranges::any_of(find_chunks(world_.get_files(), cluster_.get_archive(), key),
+                            [](const ArchivedChunk& chunk) { return chunk.object->is_damaged; })) {
+      std::deque<SyncedState> disks = read_disks();
+      if (std::ranges::none_of(disks, has_export_record)) return false;
+    }
     const auto objects = cluster_.get_archive().find_objects(key, size);
     const bool has_lost_object = std::ranges::any_of(objects, [&](const ArchivedObject* object) {
       return object->is_damaged && std::ranges::none_of(objects, [&](const ArchivedObject* other) {
                return other->is_present() && other->key == object->key;
              });
     });
-    const bool has_lost_chunk =
-        std::ranges::any_of(find_chunks(world_.get_files(), cluster_.get_archive(), key),
-                            [](const ArchivedChunk& chunk) { return chunk.object->is_damaged; });
     return std::ranges::any_of(objects, [&](const ArchivedObject* object) {
-      return object->is_present() &&
-             !((has_lost_object || has_lost_chunk) && matches_other_version(*object, key));
+      return object->is_present() && !(has_lost_object && matches_other_version(*object, key));
     });
   }
 
