@@ -37,7 +37,7 @@ the first invalid header are never read again (a new segment).
 
 ## Chunks
 
-`chunks.m` is the study's model with four additions. The study's rules stand, each with a broken variant, and the additions need four more:
+Chunks are [implemented](archive-commits.md), with the alternative for handoffs that the table names. `chunks.m` is the study's model with four additions. The study's rules stand, each with a broken variant, and the additions need four more:
 
 | Addition | Counterexample | Rule |
 |---|---|---|
