@@ -47,7 +47,8 @@ deleted the file. Reading the code showed a second fault: with an archive, the r
 | The replicas before the archive | A rebuild would take back what a read has shown |
 | The read only reports the doubt | It would stay until an operator acts |
 
-A proposal that reached one replica, which then went down, appears later, as any failed quorum write can.
+A proposal that reached one replica, which then went down, appears later, as any failed quorum write can; the model's atomic index hides that.
+A review found that a release overlooked a failed `hold add` of its case, which the next list then completed, so a release completes additions first.
 
 The system test found that servers stored an estimate for an unknown start, 15 minutes before the end, so a hold with `--until` missed a longer
 recording. The record now says that its start is estimated.

@@ -172,6 +172,14 @@ class HoldAddition : public std::enable_shared_from_this<HoldAddition> {
   TimePoint expiry_time_;
 };
 
+void read_settled_holds(Context& context, PolicyWrites selection, Callback<Holds> callback) {
+  context.post_event([&context, selection, callback = std::move(callback)] {
+    complete_policy_writes(context, selection, [&context, callback](const Expected<>& result) {
+      result ? read_holds(context, {}, callback) : callback(make_unexpected(result.error()));
+    });
+  });
+}
+
 // From `first_index` on, a bounded number at a time.
 void write_releases(Context& context, const std::shared_ptr<Holds>& holds, std::size_t first_index,
                     const Callback<Holds>& callback) {
@@ -200,11 +208,7 @@ void QuorumPolicy::add_hold(Hold hold, Callback<catalog::HoldResult> callback) {
 }
 
 void QuorumPolicy::list_holds(Callback<Holds> callback) {
-  context_.post_event([this, callback = std::move(callback)] {
-    complete_policy_writes(context_, {}, [this, callback](const Expected<>& result) {
-      result ? read_holds(context_, {}, callback) : callback(make_unexpected(result.error()));
-    });
-  });
+  read_settled_holds(context_, PolicyWrites::kHolds, std::move(callback));
 }
 
 // It completes no failed release first, so that the repetition of one succeeds.
@@ -218,7 +222,7 @@ void QuorumPolicy::release_holds(std::string case_id, Callback<Holds> callback) 
     }
     write_releases(context_, std::make_shared<Holds>(std::move(*holds)), 0, callback);
   };
-  context_.post_event([this, release_case] { read_holds(context_, {}, release_case); });
+  read_settled_holds(context_, PolicyWrites::kHoldAdditions, release_case);
 }
 
 void QuorumPolicy::set_retention(catalog::RetentionRules rules,
@@ -236,7 +240,7 @@ void QuorumPolicy::set_retention(catalog::RetentionRules rules,
 
 void QuorumPolicy::get_retention(Callback<catalog::RetentionRules> callback) {
   context_.post_event([this, callback = std::move(callback)] {
-    complete_policy_writes(context_, make_retention_key(),
+    complete_policy_writes(context_, PolicyWrites::kRetention,
                            [this, callback](const Expected<>& result) {
                              result ? read_retention_rules(context_, callback)
                                     : callback(make_unexpected(result.error()));

@@ -104,6 +104,7 @@ void delete_on_replica(Context& context, std::vector<ListedVersion> versions,
 // The states are read again, since the requester may have read an intent before a restore.
 void handle_delete_request(Context& context, const Requester& requester, DeleteRequest request) {
   std::vector<VersionKey> keys;
+  keys.reserve(request.targets.size());
   for (const DeleteTarget& target : request.targets) keys.push_back(target.key);
   if (keys.empty() || !std::ranges::is_sorted(keys) || keys.front().truck != keys.back().truck)
     return;

@@ -131,9 +131,9 @@ void read_retention_rules(Context& context, Callback<catalog::RetentionRules> ca
       });
 }
 
-void complete_policy_writes(Context& context, const std::optional<VersionKey>& key,
-                            Callback<> callback) {
-  const std::string prefix = key ? key->name : make_hold_prefix(std::nullopt);
+void complete_policy_writes(Context& context, PolicyWrites selection, const Callback<>& callback) {
+  const std::string prefix = selection == PolicyWrites::kRetention ? make_retention_key().name
+                                                                   : make_hold_prefix(std::nullopt);
   const auto records = std::make_shared<std::map<std::string, UploadState>>();
   const auto read_records = [&context, records](const std::string& name_prefix, Callback<> done) {
     visit_checked_pages(
@@ -146,9 +146,14 @@ void complete_policy_writes(Context& context, const std::optional<VersionKey>& k
         },
         std::move(done));
   };
-  const auto write_proposals = [&context, records, callback](const Expected<>& result) {
+  const auto write_proposals = [&context, records, selection, callback](const Expected<>& result) {
     if (!result) return callback(result);
-    write_changes(context, list_incomplete_changes(*records), callback);
+    std::vector<catalog::Version> changes = list_incomplete_changes(*records);
+    if (selection == PolicyWrites::kHoldAdditions) {
+      std::erase_if(changes,
+                    [](const auto& change) { return change.state.policy.content.empty(); });
+    }
+    write_changes(context, std::move(changes), callback);
   };
   read_records(kProposalPrefix + prefix, [=](const Expected<>& result) {
     result && !records->empty() ? read_records(prefix, write_proposals) : callback(result);

@@ -19,9 +19,9 @@ void read_holds(Context& context, const std::optional<std::string>& truck,
 void read_retention_rules(Context& context, Callback<catalog::RetentionRules> callback);
 
 // Completes the changes that the archive may have although they failed, so that no later rebuild
-// contradicts the next read. `key` selects one record; otherwise it covers all holds.
-void complete_policy_writes(Context& context, const std::optional<VersionKey>& key,
-                            Callback<> callback);
+// contradicts the next read.
+enum class PolicyWrites : std::uint8_t { kHolds, kHoldAdditions, kRetention };
+void complete_policy_writes(Context& context, PolicyWrites selection, const Callback<>& callback);
 
 // Returns the new revision.
 void write_policy_record(Context& context, const VersionKey& key, std::string content,

@@ -162,6 +162,7 @@ class RemovalBatch : public std::enable_shared_from_this<RemovalBatch> {
 
   void read_versions() {
     std::vector<VersionKey> keys;
+    keys.reserve(indexes_.size());
     for (const auto& [key, index] : indexes_) keys.push_back(key);
     read_unchecked_versions(context_, keys,
                             std::bind_front(&RemovalBatch::handle_versions, shared_from_this()));
