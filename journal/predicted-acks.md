@@ -69,6 +69,21 @@ Packets that the server sent in `haul simulate --busy-server`, for three links o
   with it, and 24.0 to 25.6 without, though beside a lighter second benchmark. Three servers on one link each run their program. A host with connection tracking should gain more.
 - **Copying the segment that spans two send blocks** (`9efd9e6a`) saved about 3% of the incoming packets. It was reverted, since its other segment boundaries took two stored seeds beyond 2 s.
 
+## Whole runs
+
+Alternating on an idle virtual machine of 32 vCPUs; CPU-seconds per GB, with the outgoing packets per MB in parentheses.
+
+| Load | Build | Runs |
+|---|---|---|
+| `production` | 0.2.1 | 28.8, 26.8, 26.6 |
+| | `c1b65cc6`, with the back end's changes | 29.1 (372), 21.4 (175), 22.0 (176) |
+| 2,000 paced connections at 0.5 Mbit/s, two cores, moderation of 50 µs | The kernel peer | 11.7, 12.1, 11.9 |
+| | Before | 10.7 (555), 11.0 (554), 10.8 (551) |
+| | `4092be08` | 8.3 (196), 7.8 (195), 7.6 (192) |
+
+That is 0.82 of 0.2.1, where the target is 0.42, and 1.53 times the peer, where it is 2. In the first `production` pair both builds saturated their cores and delivered under 0.8 Gbit/s, and the
+new one was still making TLS handshakes. Its ACKs were not deferred then, so it gained nothing. The storm of 200,000 connections was not measured: the one attempt gave no result within its timeout.
+
 ## Costs
 
 All with `--busy-server`.
