@@ -24,6 +24,13 @@ DurabilityChecker::DurabilityChecker(SimulatedCluster& cluster, double check_pro
       check_probability_(check_probability),
       random_(world_.draw_seed()) {}
 
+void DurabilityChecker::record_copy(std::size_t server_index, const storage::UploadRecord& record) {
+  if (!cluster_.get_shape().chunk_limits) return;
+  auto& sizes = copy_sizes_[record.key];
+  const std::uint64_t size = record.copy.get_stored_size();
+  if (size > 0 || sizes.contains(server_index)) sizes[server_index] = size;
+}
+
 void DurabilityChecker::record_disk_fault(std::size_t server_index) {
   damaged_server_indexes_.insert(server_index);
   world_.get_history().copy_losses.push_back({{world_.get_time()}});
@@ -246,8 +253,23 @@ bool DurabilityChecker::may_be_lost(const upload::VersionKey& key) const {
   });
 }
 
+bool DurabilityChecker::has_damaged_holder(const upload::VersionKey& key) const {
+  const auto sizes = copy_sizes_.find(key);
+  return sizes != copy_sizes_.end() && std::ranges::any_of(sizes->second, [this](const auto& copy) {
+           return damaged_server_indexes_.contains(copy.first);
+         });
+}
+
 bool DurabilityChecker::has_lost_chunk_and_disk(const upload::VersionKey& key) const {
-  return !damaged_server_indexes_.empty() && has_lost_chunk(cluster_, key);
+  if (!has_damaged_holder(key)) return false;
+  std::uint64_t intact_size = 0;
+  for (const auto& [index, size] : copy_sizes_.at(key)) {
+    if (!damaged_server_indexes_.contains(index)) intact_size = std::max(intact_size, size);
+  }
+  return std::ranges::any_of(find_chunks(world_.get_files(), cluster_.get_archive(), key),
+                             [&](const ArchivedChunk& chunk) {
+                               return chunk.object->is_damaged && chunk.end_offset > intact_size;
+                             });
 }
 
 bool DurabilityChecker::is_committed_by_chunks(const upload::VersionKey& key, std::uint64_t offset,
@@ -304,10 +326,10 @@ std::string DurabilityChecker::find_deficit(const upload::VersionKey& key, std::
       std::ranges::any_of(cluster_.get_archive().find_objects(key, offset),
                           [&](const ArchivedObject* object) { return object->ended_at >= since; });
   int copy_count = has_object ? required_count : 0;
-  // The chunks are one copy. Once a disk has failed, it may have been the one with the other.
+  // The chunks are one copy. A damaged server may have had the other.
   if (!has_object &&
       is_committed_by_chunks(key, offset, since.value_or(TimePoint()), required_count))
-    copy_count = damaged_server_indexes_.empty() ? 1 : required_count;
+    copy_count = has_damaged_holder(key) ? required_count : 1;
   int completion_count = is_complete ? 0 : required_count;
   std::string copies;
   for (const std::size_t index : cluster_.list_servers_by_preference(key.truck)) {

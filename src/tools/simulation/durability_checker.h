@@ -38,6 +38,7 @@ class DurabilityChecker {
   bool has_disk_copies(const upload::VersionKey& key, std::uint64_t size) {
     return find_deficit(key, size, false, std::nullopt, {}).empty();
   }
+  void record_copy(std::size_t server_index, const storage::UploadRecord& record);
   void record_disk_fault(std::size_t server_index);
   // The replicas that answer may lack the commits of `key`, so its upload may open lower.
   void record_early_commit(const upload::VersionKey& key);
@@ -77,7 +78,9 @@ class DurabilityChecker {
   [[nodiscard]] bool may_depend_on_object(const upload::VersionKey& key,
                                           const ReportedVersion& version) const;
   void check_deleted_chunk(const ArchivedObject& object);
-  // A disk has failed, and the archive has lost a chunk of the version.
+  // A server that has stored bytes of the version has had a disk fault.
+  [[nodiscard]] bool has_damaged_holder(const upload::VersionKey& key) const;
+  // The same, and the archive has lost a chunk whose bytes no other server stores.
   [[nodiscard]] bool has_lost_chunk_and_disk(const upload::VersionKey& key) const;
   // The chunks have had the prefix since `since`, and `required_count` disks record its size.
   bool is_committed_by_chunks(const upload::VersionKey& key, std::uint64_t offset, TimePoint since,
@@ -99,6 +102,8 @@ class DurabilityChecker {
   std::map<std::pair<upload::VersionKey, upload::Ordinal>, TimePoint> first_open_times_;
   std::map<std::pair<upload::VersionKey, upload::Ordinal>, TimePoint> reservation_times_;
   std::map<upload::VersionKey, std::string> event_logs_;
+  // The latest stored size on each server that has ever had bytes of the version.
+  std::map<upload::VersionKey, std::map<std::size_t, std::uint64_t>> copy_sizes_;
   std::set<std::size_t> damaged_server_indexes_;  // At any time of the run.
 };
 

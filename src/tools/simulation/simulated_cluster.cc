@@ -89,7 +89,8 @@ SimulatedServerConfig SimulatedCluster::make_server_config(std::size_t index) {
       std::bind_front(&DurabilityChecker::record_reservation, &durability_checker_);
   config.handle_open = std::bind_front(&DurabilityChecker::record_open, &durability_checker_);
   config.handle_arrival = std::bind_front(&AgeChecker::record_arrival, &age_checker_);
-  config.handle_record = [this](const storage::UploadRecord& record) {
+  config.handle_record = [this, index](const storage::UploadRecord& record) {
+    durability_checker_.record_copy(index, record);
     policy_checker_.record_state(record);
     age_checker_.record_state(record);
   };
