@@ -75,7 +75,7 @@ across zones, before it tries the chunks. Reading the chunks first needs a hedge
   failing seed on its original schedule; the scripted test of that situation passes without the fix too.
 - The checker took 11 of the first 60 seeds for losses. In each, the archive had lost an object after the holder's eviction and the chunks' deletion. That deletion now counts as the second eviction.
   So the object is the only copy after two checks by one or two servers, where replication has three.
-- The simulation loses chunks too. With a disk fault in the same run it accepts the loss of that version, which is the limit above.
+- The simulation loses chunks too. It accepts a loss only if a server with bytes of that version has had a disk fault, and no other stores them. With that stricter check 63 of seeds 1 to 64 pass; [one stays open](bugs/chunks_repair_pending_after_restore.md).
 
 ## Not done
 
