@@ -9,6 +9,6 @@ retransmission, so on a link of 60 kbit/s the blocking copy left 1.7 s late.
 It is too rare to change the [rate on new seeds](pause_attempts_without_gain.md).
 
 **Cost.** Not measured alone; with the three other fixes of that entry, the roads' median and p90 were unchanged. A subflow in recovery can hold several unsent
-copies, and must send each even if it becomes obsolete.
+copies; [a later fix](copies_of_delivered_data.md) discards those that become obsolete.
 
 **Test.** `RandomRunTest.AnObsoleteCopyDoesNotDelayTheBlockingOne`.

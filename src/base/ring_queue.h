@@ -31,6 +31,10 @@ class RingQueue {
     head_ = (head_ + 1) & (capacity_ - 1);
     --size_;
   }
+  void pop_back() {
+    back() = Element{};
+    --size_;
+  }
   // Also frees the memory.
   void clear() { *this = RingQueue{}; }
 

@@ -60,6 +60,8 @@ TEST(RandomRunTest, AReplacementOutlivesTheResetMultipathConnection) {
 
 TEST(RandomRunTest, AnObsoleteCopyDoesNotDelayTheBlockingOne) { run_transport_seed(81034231); }
 
+TEST(RandomRunTest, ARejoinedSlowLinkDoesNotRepeatSackedData) { run_transport_seed(113); }
+
 TEST(RandomRunTest, AStalledConnectionLeavesASlowLinkToItsReplacement) {
   for (const std::uint64_t seed : {107036993, 107060804}) run_transport_seed(seed);
 }

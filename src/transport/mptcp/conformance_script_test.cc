@@ -134,6 +134,32 @@ TEST_F(ScriptTest, AnswersA64BitMappingOnlyWith64BitDataAcks) {
   }
 }
 
+// RFC 8684 section 3.3.6.
+TEST_F(ScriptTest, ReinjectsSackedDataOnlyIfTheDataAckStopsAtIt) {
+  establish_opener(2);
+  confirm_opener();
+  for (const std::string_view text : {"aaaaa", "bbbbb", "ccccc"}) {
+    write_text(text);
+    advance_time(5ms);
+  }
+  Input sack{.ack = 6, .options = make_data_ack(5)};
+  sack.options.sack_block_count = 1;
+  sack.options.sack_blocks[0] = {11, 16};
+  inject_segment(0, sack);
+  inject_segment(0, {.flags = kRst | kAck});
+  answer_join(1);
+  const auto take_sent_text = [this] {
+    advance_time(20ms);
+    std::string text;
+    for (const Output& output : take_output(1)) text += output.text;
+    return text;
+  };
+  inject_segment(1, {.options = make_data_ack(5)});
+  EXPECT_EQ(take_sent_text(), "aaaaaccccc");
+  inject_segment(1, {.options = make_data_ack(10)});
+  EXPECT_EQ(take_sent_text(), "bbbbb");
+}
+
 // RFC 8684 section 3.4.1.
 TEST_F(ScriptTest, AnAckWithASignalIsNoDuplicateAck) {
   establish_opener(1, false);

@@ -22,18 +22,6 @@ constexpr Duration kMaxQueueDelay = 300ms;
 constexpr std::uint8_t kLongMappingSegmentCount = 4;
 constexpr std::uint64_t kLostMappingBurstSize = 64 * kKibibyte;
 
-void add_subflow_data(const Subflow& subflow, bool is_untrusted, DataRangeSet& queue) {
-  if (is_untrusted || subflow.has_plain_acks) {
-    queue.add(subflow.carried);
-    return;
-  }
-  // SACKed data is included: Linux delivers none of it until the gap before it is filled.
-  const tcp::Scoreboard& scoreboard = subflow.get_sender().get_scoreboard();
-  for (std::size_t index = 0; index < scoreboard.size(); ++index) {
-    queue.add(scoreboard[index].label.get_range());
-  }
-}
-
 // The RTT of the fastest subflow that does not carry `offset`.
 Duration get_copy_rtt(const SubflowSelection& usable, DataOffset offset) {
   for (const Subflow* subflow : usable) {
@@ -127,7 +115,19 @@ std::optional<DataRange> select_from_queue(DataRangeSet& queue, const Subflow& s
 }  // namespace
 
 void Reinjector::handle_subflow_closed(const Subflow& subflow, bool is_untrusted) {
-  add_subflow_data(subflow, is_untrusted, lost_);
+  if (is_untrusted || subflow.has_plain_acks) return lost_.add(subflow.carried);
+  const tcp::Scoreboard& scoreboard = subflow.get_sender().get_scoreboard();
+  for (std::size_t index = 0; index < scoreboard.size(); ++index) {
+    const tcp::SentSegment& segment = scoreboard[index];
+    (segment.state == tcp::SegmentState::kSacked ? sacked_ : lost_).add(segment.label.get_range());
+  }
+  sacked_.remove(lost_);
+}
+
+// The DATA_ACK stops at SACKed data if the peer has discarded it with the subflow, as Linux does.
+void Reinjector::detect_discarded_sacks(DataOffset acked_offset) {
+  sacked_.remove_below(acked_offset);
+  if (sacked_.find(acked_offset)) lost_.add(std::exchange(sacked_, {}));
 }
 
 bool Reinjector::check_periodically(TimePoint now, DataRange unacked, const Subflows& subflows,
@@ -156,6 +156,7 @@ bool Reinjector::check_data(TimePoint now, DataRange unacked, const Subflows& su
                             const SubflowSelection& usable, const Subflow* idle_subflow) {
   if (unacked.size() == 0) return false;
   update_budget(now, unacked.begin, subflows);
+  detect_discarded_sacks(unacked.begin);
   const bool has_usable_carrier = std::ranges::any_of(usable, [&](const Subflow* subflow) {
     return subflow->carried.find(unacked.begin).has_value();
   });
@@ -231,7 +232,7 @@ void Reinjector::recover_lost_mapping(TimePoint now, DataRange unacked,
     if (subflow->has_plain_acks && now - unheld_time_ < subflow->get_end_to_end_rtt() + 100ms)
       return;
     if (std::exchange(subflow->segments_per_mapping, kLongMappingSegmentCount) == 1) {
-      add_subflow_data(*subflow, true, lost_);
+      lost_.add(subflow->carried);
       subflow->carried.clear();
     }
     // A proxy that has fallen behind holds the subflow's later data too.
@@ -246,6 +247,7 @@ void Reinjector::recover_lost_mapping(TimePoint now, DataRange unacked,
 std::optional<DataRange> Reinjector::select_range(const Subflow& subflow,
                                                   const SubflowSelection& usable,
                                                   DataOffset acked_offset, bool has_new_data) {
+  detect_discarded_sacks(acked_offset);
   lost_.remove_below(acked_offset);
   late_.remove_below(acked_offset);
   const bool is_stalled = budget_ >= kMinBudget;
@@ -268,6 +270,7 @@ std::optional<DataRange> Reinjector::select_overdue_range(const Subflow& subflow
 
 void Reinjector::handle_range_sent(DataRange range) {
   lost_.remove(range);
+  sacked_.remove(range);
   late_.remove(range);
   budget_ = std::max(0.0, budget_ - static_cast<double>(range.size()));
 }

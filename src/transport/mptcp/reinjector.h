@@ -39,10 +39,12 @@ class Reinjector {
   void handle_range_sent(DataRange range);
 
  private:
+  void detect_discarded_sacks(DataOffset acked_offset);
   void update_budget(TimePoint now, DataOffset acked_offset, const Subflows& subflows);
   void recover_lost_mapping(TimePoint now, DataRange unacked, const SubflowSelection& usable);
 
   DataRangeSet lost_;
+  DataRangeSet sacked_;  // On subflows that have closed. The peer probably still holds it.
   DataRangeSet late_;
   double budget_ = 0;  // Bytes.
   TimePoint budget_time_;

@@ -85,6 +85,8 @@ FillResult Transmitter::transmit_subflow_data(Subflow& subflow, const SubflowSel
   const std::uint64_t reinjected_bytes = subflow.totals.reinjected_bytes;
   const std::uint16_t mss = sender.get_mss();
   FillResult result = FillResult::kFilled;
+  if (state_.fallback.is_confirmed())
+    sender.discard_obsolete_copies(now_, state_.sender.get_acked_offset());
   sender.set_blocking_range(state_.sender.get_blocking_range());
   sender.allow_deferred_acks(state_.allows_deferred_acks && subflow.is_working() &&
                              (state_.fallback.has_fallen_back() ||

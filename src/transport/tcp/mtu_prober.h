@@ -22,6 +22,7 @@ class MtuProber {
   [[nodiscard]] std::uint16_t get_next_size(TimePoint now) const;
 
   void handle_probe_enqueued() { next_probe_time_ = kNever; }
+  void handle_probe_discarded(TimePoint now) { schedule_probe(now); }
   void handle_probe_loss(TimePoint now, std::uint16_t size);
   void handle_delivery(TimePoint now, std::uint16_t size, TimePoint first_send_time);
   // An ICMP message has named the largest size.

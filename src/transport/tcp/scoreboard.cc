@@ -28,6 +28,12 @@ void Scoreboard::pop_front() {
   }
 }
 
+void Scoreboard::pop_back() {
+  HAUL_CHECK(unsent_count_ > 0);
+  --unsent_count_;
+  segments_.pop_back();
+}
+
 SentSegment& Scoreboard::get_next_sendable() {
   if (lost_count_ == 0) return segments_[get_sent_count()];
   while (segments_[lost_search_index_].state != SegmentState::kLost) ++lost_search_index_;

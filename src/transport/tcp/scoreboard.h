@@ -75,6 +75,8 @@ class Scoreboard {
 
   void append(SentSegment segment);
   void pop_front();
+  // Precondition: the last segment is unsent.
+  void pop_back();
   // The first lost segment, else the first unsent one. Precondition: has_sendable().
   SentSegment& get_next_sendable();
   // The in-flight segment that was transmitted longest ago.

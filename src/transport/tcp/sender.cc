@@ -56,6 +56,19 @@ void Sender::enqueue_fin() {
   if (!std::exchange(is_fin_enqueued_, true)) enqueue_segment({}, 0, {});
 }
 
+void Sender::discard_obsolete_copies(TimePoint now, DataOffset data_ack) {
+  while (enqueued_offset_ > sent_offset_) {
+    const SentSegment& segment = scoreboard_[scoreboard_.size() - 1];
+    const bool is_mapping_unsent = segment.offset - segment.label.offset_in_mapping >= sent_offset_;
+    if (!segment.label.is_copy || !is_mapping_unsent || segment.label.get_range().end > data_ack)
+      return;
+    if (segment.get_size() > get_mss()) mtu_prober_.handle_probe_discarded(now);
+    enqueued_offset_ = segment.offset;
+    copy_end_offset_ = std::min(copy_end_offset_, enqueued_offset_);
+    scoreboard_.pop_back();
+  }
+}
+
 const SentSegment* Sender::poll_segment(TimePoint now) {
   const bool is_probe = std::exchange(is_probe_due_, false);
   if (!scoreboard_.has_sendable()) return nullptr;

@@ -61,6 +61,9 @@ class Sender {
   }
   void enqueue_segment(SharedBytes payload, std::uint16_t payload_sum, const MappingLabel& label);
   void enqueue_fin();
+  // Removes the unsent copies at the end of the queue that lie below `data_ack`, and frees their
+  // sequence numbers. Earlier ones stay, since each mapping's checksum covers its sequence number.
+  void discard_obsolete_copies(TimePoint now, DataOffset data_ack);
   // The next segment to transmit, now counted as sent. Valid until the next call.
   const SentSegment* poll_segment(TimePoint now);
   // The congestion window is unused for lack of data, so rate samples understate the path.

@@ -82,6 +82,31 @@ TEST_F(SenderTest, SendsABurstOfTwoTicksAfterAnIdlePeriod) {
   EXPECT_THAT(run_for(1ms), ElementsAre(0, 1, 2));
 }
 
+TEST_F(SenderTest, DiscardsOnlyUnsentCopiesBelowTheDataAck) {
+  for (std::uint64_t index = 0; index < 6; ++index) {
+    sender_.enqueue_segment(
+        {nullptr, payload_}, 0,
+        {.data_offset = DataOffset(index * kMss), .size = kMss, .is_copy = true});
+  }
+  ASSERT_THAT(run_for(1ms), ElementsAre(0, 1, 2));
+  sender_.discard_obsolete_copies(now_, DataOffset(6 * kMss - 1));
+  EXPECT_EQ(sender_.get_enqueued_offset(), get_offset(6));
+  sender_.discard_obsolete_copies(now_, DataOffset(6 * kMss));
+  EXPECT_EQ(sender_.get_enqueued_offset(), get_offset(3));
+  enqueue_segments(1);
+  EXPECT_THAT(run_for(10ms), ElementsAre(3));
+}
+
+TEST_F(SenderTest, KeepsTheRestOfAnObsoleteMappingThatIsPartlySent) {
+  MappingLabel label{.data_offset = DataOffset(0), .size = 4 * kMss, .is_copy = true};
+  for (; label.offset_in_mapping < label.size; label.offset_in_mapping += kMss) {
+    sender_.enqueue_segment({nullptr, payload_}, 0, label);
+  }
+  ASSERT_THAT(run_for(1ms), ElementsAre(0, 1, 2));
+  sender_.discard_obsolete_copies(now_, DataOffset(4 * kMss));
+  EXPECT_THAT(run_for(10ms), ElementsAre(3));
+}
+
 class HighResolutionSenderTest : public SenderTest {
  protected:
   HighResolutionSenderTest() : SenderTest(/*has_sack=*/true, /*timer_resolution=*/200us) {}

@@ -90,6 +90,10 @@ void ScriptTest::inject_segment(std::size_t path_index, const Input& input) {
       .window = UINT16_MAX,
       .options = input.options,
       .payload = to_bytes(input.payload)};
+  for (wire::SackBlock& block : segment.options.sack_blocks) {
+    block.begin += path.endpoint_initial_sequence;
+    block.end += path.endpoint_initial_sequence;
+  }
   segment.options.timestamps.emplace().value =
       now_.time_since_epoch() / 1ms + input.timestamp_shift;
   if (input.echoes_syn) segment.options.timestamps->echo = path.syn_timestamp;
