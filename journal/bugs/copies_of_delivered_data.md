@@ -16,6 +16,10 @@ from the lowest offset, so 33 kB that the server held preceded the first missing
 | Seed 41015470: the longest delivery gap | 2.11 s | 1.19 s |
 | Seed 113: the longest delivery gap, and the upload's duration | 4.27 s, 54.6 s | 2.83 s, 49.3 s |
 | Failing seeds of 3,000 from 130000000, which guided no change | 3 | The same 3 |
+| Failing seeds of 12,000 from 131000000 | 9 | The same 9 |
+
+Each change alone fixes its seed, and only that one. Both causes are too rare to change the failure rate.
+Release 0.2.1 fails 10 of those 12,000 seeds, so the recent reductions of keepalives, receipts and ACKs show no effect on it, and none was reverted.
 
 The remaining gap of seed 113 starts while the collapse has filled the queue. It ends about 1.4 s after the link works again, and the seed passes with `--literal` too.
 
