@@ -90,7 +90,7 @@ class ChunkGet final : public Operation<storage::CopyRange> {
       : Operation(std::move(callback)),
         context_(context),
         key_(std::move(key)),
-        set_(std::move(set)),
+        set_(set),
         offset_(offset) {}
 
   void start() {
@@ -172,8 +172,7 @@ void get_chunks(Context& context, upload::VersionKey key, storage::ChunkSet set,
     }
     callback(std::move(range));
   };
-  start_operation<ChunkGet>(context, std::move(key), std::move(set), offset,
-                            std::move(classify_error));
+  start_operation<ChunkGet>(context, std::move(key), set, offset, std::move(classify_error));
 }
 
 }  // namespace haul::exporter

@@ -66,7 +66,7 @@ void ChunkStore::check_chunks(upload::VersionKey key, storage::ChunkSet set, Cal
 
 void ChunkStore::read_chunks(upload::VersionKey key, storage::ChunkSet set, std::uint64_t offset,
                              Callback<storage::CopyRange> callback) {
-  get_chunks(context_, std::move(key), std::move(set), offset, std::move(callback));
+  get_chunks(context_, std::move(key), set, offset, std::move(callback));
 }
 
 TimePoint ChunkStore::get_lock_check_time() const {
