@@ -75,5 +75,9 @@ def test_moved_member_that_is_no_replica_denies_no_file(testbed):
     wait_for_readiness(tier)
     files = export_files(tier, {"clip": 1000})
     assert run_get(server, "clip").returncode == 75
-    assert remove_file(server, files).returncode == 75
+    assert tier.sum_metric("archive_lost_uploads") == 0
+    # A replica executes the removal, in the cluster's archive.
+    assert "clip@" in str(list_data_keys(stub, "old"))
+    assert remove_file(server, files).returncode == 0
+    assert "clip@" not in str(list_data_keys(stub, "old"))
     assert tier.sum_metric("archive_lost_uploads") == 0

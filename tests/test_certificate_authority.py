@@ -341,7 +341,7 @@ def test_etcd_ca_replaces_the_system_certificates(testbed):
     assert "SSL" not in testbed.run_haul(*command, wrapper=wrapper).stderr
     result = testbed.run_haul(*command, "--etcd-ca", testbed.get_credentials("truck") / "ca.pem",
                               wrapper=wrapper)
-    assert result.returncode != 0 and "SSL peer certificate" in result.stderr
+    assert result.returncode != 0 and "SSL certificate problem" in result.stderr
 
 
 @pytest.mark.privileged
