@@ -10,4 +10,4 @@ committed steadily, but only 352 kB of 5 MB within the test's 15 s. Nothing was 
 **Fix.** The memory now [admits only a few hundred of those trucks at once](../admission.md), and a new truck gets one of the next time slices.
 
 **Test.** `test_slow_connections_that_fill_the_memory_do_not_stop_another_truck`, with the same load and limit, and no expected failure. It starts from the first preemptions,
-since the server no longer drops 100,000 segments early in the run.
+since the server no longer drops 100,000 segments early in the run. `ReceiveMemoryTest` asserts those drops.

@@ -2,6 +2,8 @@
 #include <gtest/gtest.h>
 #include <malloc.h>
 
+#include <algorithm>
+
 #include "transport/mptcp/receive_buffer.h"
 #include "transport/mptcp/testing/transfer.h"
 
@@ -68,14 +70,58 @@ TEST(ReceiveMemoryTest, IncompleteRecordsThatFillTheBudgetAreResetForAnotherConn
   };
 
   ASSERT_TRUE(send_on_new_connection(kRecordSize));
+  EXPECT_EQ(transfer.get_server_count(Counter::kSegmentsDroppedForMemory), 0U);
   for (int index = 0; index < 100; ++index)
     ASSERT_TRUE(send_on_new_connection(kRecordSize - 1)) << index;
   EXPECT_TRUE(send_on_new_connection(kRecordSize));
+  EXPECT_GT(transfer.get_server_count(Counter::kSegmentsDroppedForMemory), 0U);
   EXPECT_GT(transfer.get_server_count(Counter::kConnectionsResetForMemory), 30U);
   // Neither a complete record nor the newest incomplete one is discarded.
   EXPECT_NE(receivers[0], nullptr);
   EXPECT_EQ(receivers[1], nullptr);
   EXPECT_NE(receivers[100], nullptr);
+}
+
+TEST(ReceiveMemoryTest, OutOfOrderSegmentsBeyondHalfOfTheBudgetAreDroppedAndRetransmitted) {
+  constexpr std::size_t kConnectionCount = 100;
+  constexpr std::size_t kRecordSize = 8000;
+  testing::Transfer transfer(R"([{"name": "a"}])", 0, 1, {.memory_limit = kMebibyte});
+  transfer.closes_stream = transfer.is_reading = false;
+  transfer.run_until_time(1s);
+  const StreamPtr idle_stream = std::move(transfer.server_stream);
+  std::vector<StreamPtr> senders;
+  std::vector<StreamPtr> receivers;
+  for (std::size_t index = 0; index < kConnectionCount; ++index) {
+    senders.push_back(transfer.client.connect(transfer.get_time(), transfer.connect_options));
+    senders.back()->write(Buffer(1));
+    ASSERT_TRUE(transfer.run_until([&] {
+      return transfer.server_stream && transfer.server_stream->get_readable_size() == 1;
+    }));
+    receivers.push_back(std::move(transfer.server_stream));
+    receivers.back()->consume(1);
+  }
+  transfer.run_until_time(transfer.get_elapsed_time() + 1s);
+
+  // Drops every segment that contains the first byte of a record, the only nonzero one.
+  transfer.uplink_filter = [](std::size_t, wire::Segment& segment) {
+    return std::ranges::count(segment.payload, 1) == 0;
+  };
+  Buffer record(kRecordSize, 0);
+  record[0] = 1;
+  for (const StreamPtr& sender : senders) sender->write(record);
+  transfer.run_until_time(transfer.get_elapsed_time() + 2s);
+  EXPECT_GT(transfer.get_server_count(Counter::kSegmentsDroppedForMemory), 0U);
+
+  transfer.uplink_filter = nullptr;
+  std::size_t read_size = 0;
+  EXPECT_TRUE(transfer.run_until([&] {
+    for (const StreamPtr& receiver : receivers) {
+      read_size += receiver->get_readable_size();
+      receiver->consume(receiver->get_readable_size());
+    }
+    return read_size == kConnectionCount * kRecordSize;
+  }));
+  EXPECT_EQ(transfer.get_server_count(Counter::kConnectionsResetForMemory), 0U);
 }
 
 std::size_t get_allocated_size() { return mallinfo2().uordblks + mallinfo2().hblkhd; }
