@@ -80,3 +80,22 @@ In the simulation, whose capacity is that of the same slow trucks, 22 of 25 seed
 3,000 of them took time slices for 45 s on a server whose memory admitted about 300: no file failed, and the longest gap between commits had a median of 27 s and a maximum of 38 s (one run).
 
 A flag in `JoinPool` first announced that a truck obeys `Admission`. The version in `Hello` does that now, at no cost in bytes.
+
+## A starved packet thread
+
+Two tests of `tests/test_server_memory.py` failed at a load average of 100 on 24 processors. Both are now `exclusive`, with the same workloads, limits and assertions.
+
+**The send beside 2,000 slow trucks** had been admitted, committed 12 times and reached 1.3 of 5 MB in its 15 s. Busy loops on the test's two processors reproduce that (four sends per row; times from `schedstat`):
+
+| Busy loops | Until `opened` | Until saved | The packet thread ran; waited for a processor |
+|---|---|---|---|
+| None, on 16 shared processors | 0.1 to 0.3 s | 0.8 to 1.0 s | 0.2 to 0.3 s; at most 0.3 s |
+| 8 | 0.3 to 0.7 s | 0.8 to 2.9 s | 0.1 to 0.5 s; 0.3 to 2.4 s |
+| 16 | 0.3 to 5.0 s | Not within 30 s | 2.9 s; 27 s |
+
+With a tenth of a processor the thread is never idle, and the limit falls to about its minimum of 128. The send is admitted as a newcomer, but commits only 0.1 to 2.5 MB in its slice of 5 to 8 s.
+It then waits for a round, which 2,000 trucks and slices of at least 3 s stretch to about 45 s.
+
+**The striping trucks** reached 2,904 connections instead of 3,000. The first guess, that a waiting truck opens no second connection, was wrong: another run held 4,000 while 1,636 trucks waited.
+The link stalls 10 s after its truck's first packet, but `haul load` starts uploading once every truck is connected. That took 20.4 s instead of 7.6 to 9.2 s, so half of the trucks had lost the link before.
+The assertion was right to fail. Admission does weaken the workload: in the run with 4,000 connections, only 1,019 trucks sent over 12 kB on both links.

@@ -14,6 +14,9 @@ SIZE_BEFORE_STALL = 250_000  # What both links carry in 10 s.
 MAX_GROWTH = 1.1 * MEMORY_LIMIT  # See docs/configuration.md.
 
 
+# The stall is timed from each truck's first packet, but uploads start once all are connected. If a
+# loaded host takes 19 s for that, half of the trucks lose the link before they can stripe.
+@pytest.mark.exclusive
 def test_striping_trucks_with_a_stalled_link_all_finish_within_the_limit(testbed):
     tier = IngestTier(testbed, f"[limits]\nmemory = {MEMORY_LIMIT}\n")
     server = tier.servers[0]
@@ -63,6 +66,8 @@ def test_trucks_that_need_more_connections_than_the_limit_allows_stay_within_it(
     assert server.process.get_peak_memory() - idle_memory < MAX_GROWTH
 
 
+# The 15 s timeout assumes that the packet thread gets its CPU time. See journal/admission.md.
+@pytest.mark.exclusive
 def test_slow_connections_that_fill_the_memory_do_not_stop_another_truck(testbed):
     tier = IngestTier(testbed, f"[limits]\nmemory = {MEMORY_LIMIT}\n")
     idle_memory = tier.servers[0].process.get_peak_memory()
