@@ -77,6 +77,7 @@ before; two further runs took 17.91 and 18.39 s. That shows no gain. Two runs of
 
 Transport seeds 1 to 3,000 fail P2 in 113 and 835, and so does the stored seed 41015470. `stripped` beside CUBIC takes 1.70 shares on the test's seeds, above its
 regression limit of 1.62. A build without these changes gives the same pauses in 113 and 41015470, and the same share. On 30 other seeds that cell takes 1.65, and took 1.43 at 879b7a24.
+[200 seeds show no such rise](bugs/cell_shares_miss_their_limits.md).
 
 ## What failed
 

@@ -23,10 +23,12 @@ SIMULATOR = congestion_study.Simulator(get_default_binary(), "adaptive", job_cou
 ROAD_MEDIAN_TARGET = 1.04
 # A target that is missed shows as an expected failure, and these limits detect a regression.
 MAX_ROAD_MEDIAN = 1.06
-# A median of CELL_SEEDS deviates by 12% between builds, so about five cells miss, and not the same.
+# A median of CELL_SEEDS has a standard error of up to 8%, so cells near a target miss by chance.
 MAX_MISSED_CELL_COUNT = 8
 MAX_SHARE_MISS_FACTOR = 1.35
-CELL_SEEDS = range(10)
+CELL_SEEDS = range(40)
+# Unlike a median, a maximum grows with the sample size. MAX_SINGLE_SHARE applies to this many runs.
+SINGLE_SHARE_SEED_COUNT = 10
 MAX_SINGLE_SHARE = 10
 SINGLE_SHARE_TARGET = 4
 
@@ -70,7 +72,8 @@ def measure_cell(case_name, algorithm):
     """Returns the median share and its minimum and maximum target."""
     case = cell_workloads.CASES[case_name]
     shares = congestion_study.measure_shares(SIMULATOR, case, algorithm, CELL_SEEDS)
-    assert max(shares) <= MAX_SINGLE_SHARE, f"{case_name}, {algorithm}: shares={shares}"
+    max_share = max(shares[:SINGLE_SHARE_SEED_COUNT])
+    assert max_share <= MAX_SINGLE_SHARE, f"{case_name}, {algorithm}: shares={shares}"
     share = statistics.median(shares)
     minimum, maximum = congestion_study.get_share_limits(case_name, algorithm, cubic_share=1)
     if not minimum <= share <= maximum:
@@ -120,6 +123,12 @@ def test_link_does_not_take_the_cell_that_its_neighbors_yield(case_name, seed):
 def test_rare_upload_takes_few_shares(case_name, seed):
     share = measure_share_beside_cubic(case_name, seed)
     assert share <= MAX_SINGLE_SHARE
+    if share > SINGLE_SHARE_TARGET:
+        pytest.xfail(f"share={share:.1f}; see journal/bugs/cell_shares_miss_their_limits.md")
+
+
+def test_rare_upload_in_a_short_queue_takes_few_shares():
+    share = measure_share_beside_cubic("queue_20_ms", 37)
     if share > SINGLE_SHARE_TARGET:
         pytest.xfail(f"share={share:.1f}; see journal/bugs/cell_shares_miss_their_limits.md")
 

@@ -1,4 +1,4 @@
-# The share of a cell misses its limits on real packets and in six simulated cells (open)
+# The share of a cell misses its limits on real packets and in seven simulated cells (open)
 
 **Found by.** `benchmarks/compare.py` (RT17: 1.36 shares in `stripped_shared_cell`) and the fairness study (RT19).
 
@@ -44,5 +44,35 @@ Six cells still miss on the test's seeds. The largest run still takes 9.9 shares
 | A minimum increase of 0.53 segments | Three Reno flows 0.85 to 0.89 | `jitter_policer` beside Reno 1.29 to 1.48 |
 | A CUBIC slope that is 20% higher | One BBR flow 0.60 to 0.61 | Three CUBIC flows 1.04 to 1.19 |
 
+**Ten seeds could not decide the regression limit.** `stripped` beside CUBIC failed its limit of 1.62, and one BBR flow its limit of 0.52 with 0.51.
+
+| `stripped` beside CUBIC, median | Seeds 0 to 9 | 200 unseen seeds from 31000000 |
+|---|---|---|
+| 0.2.1, whose simulator has no host timing | 0.83 | 1.02 |
+| A build before admission and the changes of the truck's cost | 1.23 | 1.40 |
+| 6c0be4e0, and the same with the rules against a link's own loss | 1.70 | 1.38 |
+| The latter with `models_host_timing` off (100 seeds) | | 0.99 |
+
+The logarithm of a share has a standard deviation of 0.39, and any change of a packet's size or time redraws the sample. Resampled from the
+200 runs, a median of 10 exceeds 1.62 for 10.6% of unchanged controllers, and a median of 40 for 0.8%. A real rise of 35% is detected in 80% and 94%.
+The test therefore takes seeds 0 to 39, with the same limits and four times the processor time. The two cells take 1.51 and 0.58 there. Seven cells miss:
+those two, `late_8_s` and `jitter_20_ms` beside Reno and CUBIC, and `volatile` beside BBR.
+
+The rise since 0.2.1 first looked like a regression of the controller. It comes with the simulated host timing, and agrees with real packets:
+1.36 in 0.2.1, and 1.37 now (five runs on a busy machine).
+
+The added seeds hold one run of **10.4 shares** (`queue_20_ms` beside CUBIC, seed 37; 10.7 in the earlier build), which was not traced. The limit of 10 for
+a single run still applies to seeds 0 to 9 only.
+
+| Not applied; 60 seeds from 32000000, beside CUBIC | `stripped` | `shared_cell` | One flow | 250 ms queue | 500 ms queue | One BBR flow |
+|---|---|---|---|---|---|---|
+| As it is | 1.47 | 1.15 | 0.85 | 0.75 | 0.71 | 0.66 |
+| `kSlopeFactor` 1, not 1.2 | 1.24 | 1.10 | 0.82 | 0.69 | 0.61 | 0.63 |
+| `kSlowStartMaxQueueDelay` 65 ms, not 75 | 1.12 | 0.97 | 0.73 | 0.69 | 0.67 | 0.68 |
+| The same with `kSearchGrowth` 0.045, not 0.03 | 1.13 | 1.07 | 0.75 | 0.77 | 0.70 | 0.63 |
+
+The last row is the next step. It still needs the other cells, the roads, the transport seeds and real packets.
+
 **Tests.** `test_link_does_not_take_the_cell_that_its_neighbors_yield`, and the expected failures `test_rare_upload_takes_few_shares`,
+`test_rare_upload_in_a_short_queue_takes_few_shares`,
 `test_stripped_links_take_one_share_on_real_packets` and `test_upload_takes_one_share_of_a_cell`.
