@@ -53,6 +53,7 @@ Six cells still miss on the test's seeds. The largest run still takes 9.9 shares
 | 6c0be4e0, and the same with the rules against a link's own loss | 1.70 | 1.38 |
 | The latter with `models_host_timing` off (100 seeds) | | 0.99 |
 
+On the ten seeds, dcaba311 takes 1.23, 9efd9e6a 1.58, the parent of a3389836 1.56, and a3389836 1.70. 9efd9e6a and its revert a3389836 only move segment boundaries.
 The logarithm of a share has a standard deviation of 0.39, and any change of a packet's size or time redraws the sample. Resampled from the
 200 runs, a median of 10 exceeds 1.62 for 10.6% of unchanged controllers, and a median of 40 for 0.8%. A real rise of 35% is detected in 80% and 94%.
 The test therefore takes seeds 0 to 39, with the same limits and four times the processor time. The two cells take 1.51 and 0.58 there. Seven cells miss:
