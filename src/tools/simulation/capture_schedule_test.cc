@@ -1,4 +1,6 @@
 // Captures of followed logs under combinations of faults that random seeds have found.
+#include <gtest/gtest-spi.h>
+
 #include "tools/simulation/simulated_captures.h"
 #include "tools/simulation/testing/cluster_fixture.h"
 #include "truck/agent/capture/capture_file.h"
@@ -347,6 +349,77 @@ TEST_F(SlowSpoolTest, ReplacedLogStaysBehindItsSuccessor) {
     ASSERT_TRUE(wait_for_uploads(2min)) << get_agent().describe_state();
     expect_latest_size(first_, 3000 + index, "engine.log");
   }
+}
+
+class SlowRemovalTest : public ClusterFixture {
+ protected:
+  SlowRemovalTest()
+      : ClusterFixture({.agents = {{.max_job_delay = 1s}}, .shares_first_truck = true}) {}
+
+  // Creates the log with `content`, and returns its capture, or null after a timeout.
+  InodePtr create_captured_log(const Buffer& content) {
+    spool_.create_file("engine.log", content);
+    cluster_.run_for(15s);
+    for (const auto& [path, inode] : spool_.get_files()) {
+      if (path.starts_with(agent::kCaptureDirectory) && !path.ends_with("journal") &&
+          to_string_view(inode->content).ends_with(to_string_view(content)))
+        return inode;
+    }
+    return nullptr;
+  }
+
+  // A rotated log is saved but cannot be deleted, so its record stops delaying its successor before
+  // its capture is erased. The agent is killed after `wait_for_kill_time`, which gets the
+  // successor's capture. Each job draws its delay, so the sequence is repeated.
+  void run_rotations(const std::function<bool(const SpoolInode&)>& wait_for_kill_time) {
+    for (std::size_t index = 0; index < kRotationCount; ++index) {
+      SCOPED_TRACE(index);
+      get_agent().set_link_up(false);
+      spool_.set_removal_denied(true);
+      ASSERT_TRUE(create_captured_log(Buffer(2000 + index, 'a')));
+      spool_.move_file("engine.log", "engine.log.1");
+      const InodePtr later_capture = create_captured_log(Buffer(3000 + index, 'b'));
+      ASSERT_TRUE(later_capture);
+      spool_.delete_file("engine.log");
+      cluster_.run_for(15s);
+      get_agent().set_link_up(true);
+      ASSERT_TRUE(wait_for_kill_time(*later_capture));
+      get_agent().kill_process();
+      spool_.set_removal_denied(false);
+      get_agent().start_process();
+      ASSERT_TRUE(wait_for_uploads(2min)) << get_agent().describe_state();
+      expect_latest_size(first_, 3000 + index, "engine.log");
+    }
+  }
+  std::size_t count_rotated_log_completions() {
+    return std::ranges::count_if(
+        cluster_.get_world().get_history().uploads, [](const history::Upload& upload) {
+          return upload.outcome == Outcome::kSucceeded && upload.size >= 2000 && upload.size < 3000;
+        });
+  }
+
+  static constexpr std::size_t kRotationCount = 30;
+
+  SimulatedSpool& spool_ = get_agent().get_spool();
+};
+
+TEST_F(SlowRemovalTest, RetainedLogStaysBehindItsSuccessorAfterAKill) {
+  run_rotations([this](const SpoolInode& later_capture) {
+    return cluster_.run_until(2min, [&] { return later_capture.content.empty(); });
+  });
+  EXPECT_EQ(count_rotated_log_completions(), kRotationCount);
+}
+
+// An expected failure: journal/bugs/retained_log_becomes_latest_after_kill.md.
+TEST_F(SlowRemovalTest, RetainedLogIsSavedOnceAfterAKillBeforeItsCaptureIsErased) {
+  const auto has_failed_removal = [this] {
+    return get_agent().describe_state().find("stays") != std::string::npos;
+  };
+  run_rotations([&](const SpoolInode&) {
+    return cluster_.run_until(2min, has_failed_removal) && cluster_.run_for(50ms);
+  });
+  const std::size_t completion_count = count_rotated_log_completions();
+  EXPECT_NONFATAL_FAILURE(EXPECT_EQ(completion_count, kRotationCount), "completion_count");
 }
 
 class FatSpoolTest : public ClusterFixture, public testing::WithParamInterface<double> {

@@ -68,6 +68,11 @@ std::shared_ptr<SpoolFile> find_captured_copy(const GenerationState& state) {
   return header.has_outside_copy && is_captured ? state.source : nullptr;
 }
 
+bool is_predecessor(const Generation& earlier, const Generation& later) {
+  return earlier.get_header().name == later.get_header().name &&
+         earlier.get_header().number < later.get_header().number;
+}
+
 struct CaptureRemoval {
   bool is_gone = false;
   bool needs_unlink = false;
@@ -275,13 +280,15 @@ void CaptureTable::remove_directory() {
 // A capture that cannot be written must not stop the later ones, and its record has the mark too.
 bool CaptureTable::supersede_predecessors(Generation& generation) {
   const CaptureHeader& header = generation.get_header();
+  if (header.has_unknown_order) return true;
   std::vector<std::shared_ptr<CaptureFile>> captures;
   for (const Generation& other : generations_) {
-    if (other.get_header().name == header.name && other.get_header().number < header.number &&
-        other.state.capture && !other.is_removed && !other.is_superseded)
-      captures.push_back(other.state.capture);
+    if (!is_predecessor(other, generation) || !other.state.capture || other.is_superseded) continue;
+    if (!other.is_removed) captures.push_back(other.state.capture);
+    // Until its removal job ends, which resets `file`, the next run would load the capture.
+    if (other.is_removed && other.file) return false;
   }
-  if (captures.empty() || header.has_unknown_order) return true;
+  if (captures.empty()) return true;
   if (std::exchange(generation.is_superseding, true)) return false;
   jobs_.submit_job(
       [captures] {
@@ -330,6 +337,10 @@ void CaptureTable::remove_generation(Generation& generation, std::function<void(
           generation.file.reset();
           schedule_update();
           completion(is_gone);
+          // supersede_predecessors() may have delayed their Seals.
+          for (const Generation& other : generations_) {
+            if (is_predecessor(generation, other)) other.notify_transfer();
+          }
         });
   };
   schedule_update();
