@@ -193,9 +193,10 @@ those written during the work on 0.2.1 are in `tests/reproductions` of commits 9
 - [`ca_file` kept the system's certificates](bugs/ca_file_keeps_system_certificates.md)
 - [A truncation without a visible hole discarded the backup](bugs/cached_preallocation_discards_backup.md)
 - [Two names shared one object in a case-insensitive archive](bugs/case_insensitive_archive_shares_objects.md)
-- [The share of a cell misses its limits on real packets and in six simulated cells (open)](bugs/cell_shares_miss_their_limits.md)
+- [The share of a cell misses its limits on real packets and in seven simulated cells (open)](bugs/cell_shares_miss_their_limits.md)
 - [A cluster that had added a member did not recognize its archive](bugs/changed_cluster_is_not_rebuilt.md)
 - [The durability checker reported the removal of a delayed attempt](bugs/checker_reports_removal_of_delayed_attempt.md)
+- [With chunks, a repair stays pending after every disk is restored](bugs/chunks_repair_pending_after_restore.md)
 - [CI failed on a new machine](bugs/ci_fails_on_a_new_machine.md)
 - [A clean stop loses a deleted log that is larger than the free space](bugs/clean_stop_loses_log_without_space.md)
 - [A clean stop truncated a deleted log that had a backup](bugs/clean_stop_truncates_backed_up_log.md)
@@ -222,6 +223,7 @@ those written during the work on 0.2.1 are in `tests/reproductions` of commits 9
 - [Ten faults of the console](bugs/console_faults.md)
 - [A running console failed after a rotation of the authority](bugs/console_keeps_old_credentials.md)
 - [The copy of a deleted log was not made, or lost its name, rule or order](bugs/copies_of_deleted_logs.md)
+- [A slow link carried copies of data that the server already held](bugs/copies_of_delivered_data.md)
 - [The copy of a generation that the agent never read is not uploaded](bugs/copy_of_unread_generation_is_lost.md)
 - [A copy that was made during the upgrade did not continue its log](bugs/copytruncate_during_upgrade_leaves_partial_version.md)
 - [New content of a truncated log inherited its expired deadline](bugs/copytruncate_keeps_expired_deadline.md)
@@ -569,6 +571,7 @@ those written during the work on 0.2.1 are in `tests/reproductions` of commits 9
 - [A server on a backup reused ordinals while the archive was down](bugs/restored_server_loses_new_upload.md)
 - [A restored server showed an unknown configuration as applied](bugs/restored_server_shows_unknown_configuration_as_applied.md)
 - [An upload reopened below its committed offset](bugs/resume_below_committed_offset.md)
+- [A saved log that could not be deleted became the latest version after a kill (a duplicate is open)](bugs/retained_log_becomes_latest_after_kill.md)
 - [Bytes appended to a saved log that could not be deleted are lost](bugs/retained_log_is_not_watched.md)
 - [A returning former holder ended the handoff of the other copy](bugs/returning_holder_hides_other_copy.md)
 - [A host with another installation's marker blocked `list` on every server](bugs/reused_host_blocks_list_on_every_server.md)

@@ -29,22 +29,27 @@ connection, and a third of the links strip options. One more host has etcd, the 
 **The limit is 31 s.** Each byte enters three servers, and `iperf3` from a generator and three servers at once carried 2.08 Gbit/s into the mean server. The other
 bounds are lower: the busiest truck's links 7.1 s, the disks at 1.2 GB/s 6.7 s, and the processors 1.9 s at the 5.7 CPU-seconds per GB that their primitives cost.
 
-| | dcaba311 |
-|---|---|
-| **All files saved, and over the limit** | **89 s, 2.9 times** |
-| Seconds until half, 90% and the last have finished: | |
-| Generators connect 249,000 connections, before the files | 11.4, 12.5, 13.1 |
-| Trucks save their files | 11.5, 49, 89 |
-| Servers store their third copies | 82, 87, over 115 |
-| Servers export | 74, 109, over 117 (a fault of the sinks) |
-| A file under 200 kB: median, p99 | 5.1 s, 59 s |
-| A larger file | 37 s, 66 s |
-| A server's 8 cores until 90% of the trucks had finished: | |
-| Computing in haul: packets, disk, ingest, peers, handshakes, HTTP | 1.01, 0.75, 0.49, 0.27, 0.18, 0.18 |
-| Sending: the tunnel and kernel threads; the sink | 2.20; 0.45 |
-| Idle with disk requests pending; idle otherwise; taken by the hypervisor | 0.48; 1.67; 0.15 |
-| Its disk is busy; it sends | 61%; 1.54 Gbit/s, 4.4 bytes per committed byte |
-| A generator's 8 cores: trucks, tunnel, idle | 4.07, 1.60, 2.40 |
+The second and third columns share other machines, whose network gave a limit of 32 s. They ran in the reverse order. 88248be0 has admission control, predicted ACKs and shared batches.
+
+| | dcaba311 | dcaba311 again | 88248be0 |
+|---|---|---|---|
+| **All files saved, and over the limit** | **89 s, 2.9 times** | **86 s, 2.7** | **106 s, 3.3** |
+| Seconds until half, 90% and the last have finished: | | | |
+| Generators connect 249,000 connections, before the files | 11.4, 12.5, 13.1 | 11.5, 13.4, 13.7 | 17.6, 23.3, 23.6; in the next run 11.8, 12.9, 13.1 |
+| Trucks save their files | 11.5, 49, 89 | 12.4, 54, 86 | 17.3, 67, 106 |
+| Servers store their third copies | 82, 87, over 115 | 85, 87, over 116 | 98, 106, over 116 |
+| Servers export | 74, 109, over 117 | 85, over 116 | 110, over 116 |
+| A file under 200 kB: median, p99 | 5.1 s, 59 s | 5.7 s, 64 s | 7.2 s, 80 s |
+| A larger file | 37 s, 66 s | 42 s, 70 s | 51 s, 89 s |
+| A server's 8 cores until 90% of the trucks had finished: | | | |
+| Computing: packets, disk, ingest | 1.01, 0.75, 0.49 | 1.00, 0.69, 0.46 | 1.00, 0.50, 0.39 |
+| Computing: peers, handshakes, HTTP | 0.27, 0.18, 0.18 | 0.26, 0.19, 0.18 | 0.24, 0.17, 0.16 |
+| Sending: the tunnel and kernel threads; the sink | 2.20; 0.45 | 2.12; 0.52 | 2.14; 0.59 |
+| Idle with disk requests pending; idle otherwise; taken by the hypervisor | 0.48; 1.67; 0.15 | 0.48; 1.69; 0.40 | 0.43; 1.95; 0.39 |
+| Its disk is busy; Gbit/s that it sends | 61%; 1.54 | 64%; 1.46 | 59%; 1.28 |
+| A generator's 8 cores: trucks, tunnel, idle | 4.07, 1.60, 2.40 | 4.01, 1.54, 2.47 | 4.04, 1.59, 2.50 |
+
+The rest of this section describes the first run, in which a server sent 4.4 bytes per committed byte.
 
 **What they waited for** was the network. The tunnel's main thread ran for 0.98 s a second on every server, and the servers sent slightly more than `iperf3` had (1.45 Gbit/s).
 Half of that was avoidable:
@@ -59,13 +64,15 @@ seems to displace the trucks on a full link. The delay by which trucks choose a 
 
 ## The peak
 
-| Before the fault | dcaba311 |
-|---|---|
-| A file under 200 kB beyond its links' time: median, p99 | 86 ms, 349 ms |
-| A larger file | 307 ms, 862 ms |
-| haul's cores per server; per GB | 2.25; 96 CPU-seconds |
-| Of those, over the whole run: packets, disk, ingest, peers | 0.68, 0.62, 0.45, 0.29 |
-| Per file: frames between servers; commit batches | 38; 4.5 |
+| Before the fault | dcaba311 | 88248be0, on other machines |
+|---|---|---|
+| A file under 200 kB beyond its links' time: median, p99 | 86 ms, 349 ms | 84 ms, 515 ms |
+| A larger file | 307 ms, 862 ms | 306 ms, 1,327 ms |
+| haul's cores per server; CPU-seconds per GB | 2.25; 96 | 2.13; 91 |
+| Of those, over the whole run: packets, disk, ingest, peers | 0.68, 0.62, 0.45, 0.29 | 0.42, 0.38, 0.31, 0.16 |
+| Per file: frames between servers; commit batches | 38; 4.5 | 31; 4.0 |
+
+The fourth row is not comparable: it includes the restarted servers, whose counters began again.
 
 Scaled files make the cost per file visible, and it is 26 ms. More than half of each thread's samples are in the kernel, in wake-ups, task switches and notifications
 of the virtual disk. With 39 peers and 8 threads, almost nothing is batched. A scrape of one server's metrics is 4.5 MB.
@@ -73,9 +80,13 @@ of the virtual disk. With 39 peers and 8 threads, almost nothing is batched. A s
 **A zone and one more server** were killed at 45 s, and started at 90 s. The drain began 9 s after the fault. But 8% of the trucks saved nothing until the
 servers returned, because the generator, unlike an agent, never took a new epoch. It now does. The others' p90 rose from 0.24 to 1.2 s. Every file was saved.
 
+With that generator and 88248be0, the cluster kept 7 Gbit/s on 25 servers. Small files that were queued in the fault's first 5 s took 9.9 s at p99, and 1.6 s after 20 s. But 27 to 67 of each
+14,000 still took over 5 s then, and the worst file took 53 s, until the servers were back. So the target of 30 s for every truck is missed; I did not trace those trucks.
+
 ## Mistakes in the method
 
 - The sinks had a port each, which 0.3 takes for different archives. Each server now has a sink on its loopback address, so an export crosses no network, while a read usually does.
 - In the backlog run, the sinks exceeded their database's 10,000 connections, so 7,620 files were not yet exported when sampling ended.
+- Sampling ended too early in every run: 5,600 to 9,500 files of the later backlogs, and 4,300 of the second peak, were not exported yet. No run shows that they all arrive.
 - The monitor ended at the peak run's fault, on a truncated reply. 178 files that completed during the later handoff were not exported within 30 s; `export_delay` is 2 minutes.
 - The generator's trucks do not check the order of names, so their files take one round trip less than an agent's.
