@@ -49,7 +49,7 @@ The second and third columns share other machines, whose network gave a limit of
 | Its disk is busy; Gbit/s that it sends | 61%; 1.54 | 64%; 1.46 | 59%; 1.28 |
 | A generator's 8 cores: trucks, tunnel, idle | 4.07, 1.60, 2.40 | 4.01, 1.54, 2.47 | 4.04, 1.59, 2.50 |
 
-The rest of this section describes the first run, in which a server sent 4.4 bytes per committed byte.
+The following describes the first run, in which a server sent 4.4 bytes per committed byte.
 
 **What they waited for** was the network. The tunnel's main thread ran for 0.98 s a second on every server, and the servers sent slightly more than `iperf3` had (1.45 Gbit/s).
 Half of that was avoidable:
@@ -61,6 +61,29 @@ Half of that was avoidable:
 **The last ones** were starved, and had no more work. The rate fell below a tenth at 68 s, with 99% of the files saved. Of the 151 trucks that needed over 72 s, 147 used three
 entry servers. Two of those took 1 MB/s from their trucks, where two others took 43 and 73, while they received the usual 100 MB/s as replicas. So the peers' kernel TCP
 seems to displace the trucks on a full link. The delay by which trucks choose a server was normal there, and they stayed through commit gaps of up to 27 s.
+
+### Is 88248be0 slower?
+
+**Question for separate machines:** did predicted ACKs, or another change, cause those 106 s? Twelve servers and twelve generators ran the same backlog per server, once with each
+pair of builds. Seconds until the servers had committed half, 90% and 99% of the bytes:
+
+| Servers | Trucks | Seconds |
+|---|---|---|
+| dcaba311 | dcaba311 | 26.9, 44.8, 55.5 |
+| 88248be0 | 88248be0 | 25.2, 42.1, 51.2 |
+| 88248be0 | The same without predicted ACKs | 23.9, 40.6, 51.1 |
+| 88248be0 | dcaba311 | 27.5, 47.0, 55.3 |
+
+So it is not slower with twelve. The slow run also connected slowly, which its successor did not, so its hosts may have been slow then. A cause that needs 40 servers is not excluded.
+The trucks' own records of these runs were lost, since I released the machines after an incomplete download.
+
+### What stands in the way
+
+- **Admission does not see a full link.** At most 485 of 93,500 trucks were told to wait in the samples that I read, since the processors had spare time.
+  [Three controllers](bugs/saturated_server_link_collapses_throughput.md) gave no reliable gain on one machine.
+- **Small files wait behind the bulk** of other trucks, and trucks stay with a starved entry server.
+- **Two of three bytes on that link are replicas.** [Archive commits](archive-commits.md) remove them, and were not run at this size, since the sinks would then carry the bytes.
+- **This network's cost is per packet, on one thread.** The target's byte rate needs real network interfaces, and a generator below today's 7 cores per Gbit/s.
 
 ## The peak
 
