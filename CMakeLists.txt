@@ -1,5 +1,5 @@
 cmake_minimum_required(VERSION 3.25)
-project(haul VERSION 0.2.1 LANGUAGES C CXX)
+project(haul VERSION 0.3.0 LANGUAGES C CXX)
 
 option(HAUL_BUILD_TESTS "Build the unit and simulation tests" ON)
 option(HAUL_WARNINGS_AS_ERRORS "Fail the build on a compiler warning" ON)
