@@ -30,6 +30,18 @@ def print_event(**fields: object) -> None:
     print(json.dumps(fields) + "\n", end="", flush=True)
 
 
+def write_log(path: Path, duration_s: float) -> str:
+    """Appends 10 kB a second to a new file, and returns the SHA-256."""
+    digest = hashlib.sha256()
+    with open(path, "xb", buffering=0) as log:
+        for _ in range(round(duration_s * 10)):
+            line = os.urandom(500).hex().encode() + b"\n"
+            log.write(line)
+            digest.update(line)
+            time.sleep(0.1)
+    return digest.hexdigest()
+
+
 class RealAgent:
     """Prints one `request` event per clip, and a `followed_log` event at the end."""
 
@@ -52,7 +64,7 @@ class RealAgent:
                 requests = []
                 while time.monotonic() < end_time:
                     requests.append(executor.submit(self._request_clip, len(hashes)))
-                    hashes.append(self._write_log(rotation_interval_s))
+                    hashes.append(write_log(self._spool / LOG_NAME, rotation_interval_s))
                     (self._spool / LOG_NAME).rename(self._spool / f"{LOG_NAME}.{len(hashes)}")
                 for request in requests:
                     request.result()
@@ -72,17 +84,6 @@ class RealAgent:
             "--config", self._directory / "agent.toml", "--spool-dir", self._spool,
             "--state-dir", self._directory / "state",
             "--credentials", self._directory / "credentials"])
-
-    def _write_log(self, duration_s: float) -> str:
-        """Appends 10 kB a second, and returns the SHA-256."""
-        digest = hashlib.sha256()
-        with open(self._spool / LOG_NAME, "xb", buffering=0) as log:
-            for _ in range(round(duration_s * 10)):
-                line = os.urandom(500).hex().encode() + b"\n"
-                log.write(line)
-                digest.update(line)
-                time.sleep(0.1)
-        return digest.hexdigest()
 
     def _request_clip(self, index: int) -> None:
         name, content = f"{CLIP_PREFIX}{index}", os.urandom(1_000_000)

@@ -52,11 +52,14 @@ class LocalCluster:
         self.servers, self.spares = description["servers"], description.get("spares", [])
 
     def kill_server(self, server: ServerEntry) -> None:
+        self.end_server(server, signal.SIGKILL)
+
+    def end_server(self, server: ServerEntry, signal_number: int) -> None:
         # A dying process resets its connections before it has released all of its ports.
         with open(os.pidfd_open(server["pid"]), "rb", buffering=0) as exit_notifier:
             poller = select.poll()
             poller.register(exit_notifier, select.POLLIN)
-            os.kill(server["pid"], signal.SIGKILL)
+            os.kill(server["pid"], signal_number)
             wait_until(lambda: poller.poll(0), "the server to end")
 
     def reboot_host(self, server: ServerEntry) -> None:
