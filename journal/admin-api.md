@@ -85,3 +85,7 @@ The fuzzer of the requests aborted within seconds on an input that ended with th
 functions that fail an assertion on it, and they win if libspdlog is loaded first. `haul` did not crash, because it happened
 to export copies of its own; a smaller program would have aborted on logging a Latin-1 file name. Every target now links
 libfmt first, and the input is a seed of the fuzzer.
+
+## Limits of a request
+
+A server does not begin a change that has waited there for 5 s, or whose client has closed or half-closed the connection. Each line of `access.log` is synced, and a request fails with 503 if that takes over 5 s. A log shipper may move or replace the files. While stderr is unread, messages beyond 1 MiB are only counted.

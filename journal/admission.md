@@ -99,3 +99,15 @@ It then waits for a round, which 2,000 trucks and slices of at least 3 s stretch
 **The striping trucks** reached 2,904 connections instead of 3,000. The first guess, that a waiting truck opens no second connection, was wrong: another run held 4,000 while 1,636 trucks waited.
 The link stalls 10 s after its truck's first packet, but `haul load` starts uploading once every truck is connected. That took 20.4 s instead of 7.6 to 9.2 s, so half of the trucks had lost the link before.
 The assertion was right to fail. Admission does weaken the workload: in the run with 4,000 connections, only 1,019 trucks sent over 12 kB on both links.
+
+## The rules as shipped
+
+A packet thread admits as many pools as it can serve while its packets wait under 70 ms, and at least 128. The others take turns, in time slices of at least
+3 s and rounds of about 15 s. Every second slice goes to a pool that has not sent recently, with small files first. While packets wait over 120 ms, most SYNs are dropped.
+
+`Admission` tells a pool to wait. It then sends no new range, only a heartbeat every 4 s, and its links show the limit `server`. The server commits the bytes in flight, closes
+the handles, and answers the next `Open` when the pool's slice starts. A truck of 0.2.1 gets the same slices, and is told only to reopen. Waiting does not restart the 61 s.
+
+Uploads with a priority pass the queue, for up to half of the admitted pools, the highest first.
+
+From three quarters of `limits.connections` on, trucks that send nothing keep only one connection. Each limit is divided evenly among the packet threads.

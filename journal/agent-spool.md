@@ -59,3 +59,20 @@ The first idea, storing the highest system time seen as a lower bound, breaks on
 bound stays in the future, and every certificate looks expired for good. The bound now comes only from an
 authenticated server, and from the lesser of the two clocks when both are plausible. The server's time
 also lets a truck without a real-time clock start a new billing month.
+
+## Rules of deletion and failures
+
+Apart from expendable files, the agent deletes a file only if all of its bytes are saved. Its inode, size and times prove that if they had lasted for one
+timestamp granularity before the first read; otherwise it is read again. Under a read lease, which detects writers, the agent
+renames it into its directory `.haul-removing.7c41e9b2`, checks it and deletes it. Scans move every file from there to the parent, as after a power loss.
+Symbolic links are never followed.
+
+| Event | Result |
+|---|---|
+| No link works | It logs an error after 61 s, and keeps connecting |
+| A file or mount fails | It retries with a backoff; other files continue |
+| A card at or below `spool_dir` is absent or swapped | Its uploads and running requests resume if it returns within 24 hours of run time. New requests wait 10 minutes for an empty mount point |
+| `state_dir` is mounted late | It starts again with that state. Later starts wait up to a minute for the mount |
+| The state is unwritable | Files are hashed before they are sent |
+| The state is lost | Unfinished uploads and link counts restart, unsaved files lose their labels, and orders are fetched again. Uploads wait for them, unless only the control connection fails for 2 minutes (40 s with `--once`); `min_free_space` waits up to 10 s |
+| The clock is wrong | It bills by a server's time, and ages implausibly dated files from their discovery. A step of the clock ages no file that was written since the boot |

@@ -82,3 +82,10 @@ across zones, before it tries the chunks. Reading the chunks first needs a hedge
 - 10,000 seeds. Only 150 ran on the final rules, from 4000 on, and passed; of 120 before them, two failed and are fixed (the opening above, and an audit that missed the limit). One (1029 of the first version) showed an agent that opened an older generation of a log after a newer one; it involved no chunk, and I did not trace it.
 - A rebuild recovers no bytes from chunks, even those of a complete file. They stay until the file is sent again or erased.
 - The fallback's bound ran with 27 trucks, not with 15 GB per server. Real S3, and docks above 400 Mbit/s, where 24 MiB per round trip of a PUT will limit one file, were not measured.
+
+## When an upload is replicated instead
+
+An upload continues by
+replication once the archive fails or takes 5 s, four at a time on each server. A file without a commit or an export for 60 s is replicated too.
+`haul_cluster_replicated_bytes_total` has the `cause`: `size`, `urgent`, `growing` (logs and streams), `old_truck`, `resumed` (by a new attempt),
+`placement` (a handoff), `archive`, `disk` or `disabled`.

@@ -48,3 +48,21 @@ a file, but held in 617,304 states. The code still waits for it, since only then
 A changed location needs a command, even before the first export. Servers with a wrong `prefix` that is corrected no longer read the former
 one's manifests, so after a reboot they wait until it is restored or moved. Different spellings of one store, such as two endpoints, count as two locations.
 One object that always fails with a temporary error holds its server's pass, which names it. A large archive was not measured.
+
+## Directories and verification in 0.3
+
+An empty mount point looks like an empty archive. A directory that fails the conditions of `evict` is therefore used only if it contains `.haul`,
+or with `trust_directory`; create `.haul` to start an archive there. A directory that has once met the conditions counts as unmounted while it
+does not. Set `trust_directory` after moving the archive to such a directory. On the data directory's device, a missing object counts as
+lost only if the archive was copied after the server last started with it, as `.haul/mounts/` shows; otherwise it is unavailable. An unmount under a release up to 0.2.0 may have left `.haul`
+in the empty mount point; delete it there.
+
+On a case-insensitive file system, uploads with equal content whose names differ only in case share one file, which the last removal deletes.
+`.haul/references/` counts them, and includes the objects of releases up to 0.2.0 after one pass of the scrub.
+
+`verify` works at any time, and needs every member. Each checks all its objects and segments as the scrub does, except those left by `--keep-exported`, writes missing ones from its copies,
+replaces missing manifests and repeats removals. The command names what is still missing, and exits with 1. The servers continue
+after a restart, and start again after a handoff; `--resume` waits for the latest verification instead of starting one.
+
+Until a verification has passed, a missing object gives exit code 75. `--accept-loss` records it as lost instead, and exits with 0.
+A move, and the upgrade to 0.3, start one verification by themselves, at the scrub's rates.

@@ -213,3 +213,38 @@ was kept.
 ## Open
 
 A false policer verdict on a link with bursty random loss lasts 30 s (`lossy_300621`: 2.19 of the ideal).
+
+## The controller of 0.3 in brief
+
+One controller per interface serves all its connections, with the larger of two windows:
+
+- The **delay window** is the delivery rate times a target RTT. It grows exponentially while the queue is empty.
+  Random loss does not reduce it. From 20 Mbit/s, its allowance for aggregated ACKs shrinks while the queue overflows.
+- The **loss window** is one CUBIC-like flow, divided among all links in one queue. It also shrinks when the RTT shows an
+  overflow that only other flows suffered, and in a shallow queue further if it has regained little since the last one.
+
+A **collapse limit** caps both windows and the pacing rate when a link falls below 144 kbit/s. It takes the rate from the
+spacing of three late ACKs, grows like slow start, and ends at the first early ACK. Meanwhile retransmission timers allow
+for the link's queue, and no segment exceeds the window.
+
+The controller infers:
+
+- **Whose queue it is.** The truck pauses briefly, and the gap in the ACKs shows the others' share. A dominant share reduces
+  the loss window, which keeps a lone modem's queue short. A minority turns the delay window off.
+- **Whether others use a shallow queue.** Loss that no own probe caused turns the delay window off, until the queue stays empty.
+- **Whether others use a policer, or a queue under 10 ms.** After persistent loss the link yields for 32 round trips, and then
+  reclaims its rate. Only scattered loss at that rate keeps the delay window off, until the next reclaim.
+- **Which links share a queue.** Their RTTs differ by a constant. Without evidence, competing links are coupled.
+- **Whether handovers drop packets.** If so, the link keeps sending while the ACKs pause, and is busy when the handover ends.
+- **Whether the route became longer.** Half the rate leaves the RTT unchanged, and no contended link has that queueing delay.
+
+### Recovery and scheduling
+
+Subflows use SACK with RACK-TLP (RFC 8985). A timeout retransmits one segment, so a stalled link is not sent its queue
+twice. Without SACK, duplicate ACKs count the losses.
+
+Subflows take new data in order of RTT. A slower one gets none if the others would finish sooner, or if it would block the
+receive window. Lost data is copied to another subflow before new data. Late data is copied with spare capacity, or within a
+small budget while it blocks the stream.
+
+A stream's listener couples all connections of that stream with `olia`.

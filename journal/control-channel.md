@@ -70,3 +70,22 @@ to 62.6 when the listing stopped copying names, and to 58.2 with two malloc aren
 
 `agent --once` took 0.17 s (0.16-0.17) for `small_file`, and `send` 0.14. The agent waited 20 ms for the file's stat to last before it
 connected. Reserving the epoch during that wait gives 0.15 s (0.14-0.16); three alternating runs on an idle machine.
+
+## Intervals and budgets
+
+One further connection, on an unmetered link if one works, carries orders and reports, even while uploads are paused.
+Its heartbeat keeps the NAT mapping, and notices a lost one; it is sent every 28 s, or every 7 s on an unmetered link that keeps losing it.
+A metered link then sends it every 56 s, with an ACK every 9 s (14 s on `udp`). On a metered link, unrequested reports and listings each have
+50 kB a day (25 kB on `udp`). An exhausted link carries up to 32 KiB every six hours, to report that and to fetch a larger quota. `--once` opens this connection only with
+a new state, a received configuration or an `on_request` rule, or when its clock says that a quota is due to reset.
+
+A request covers the files that exist when it arrives. Received orders are kept in the state, until the truck's name changes. A confirmed certificate replaces
+`certificate.pem`; if that fails, the agent uses it but reports it as `rejected`, and retries hourly.
+
+A reload that conflicts with a received configuration is refused. After a start with such a conflict, the agent reports that
+configuration as `rejected`, and uploads and deletes nothing until a reload or a new configuration ends it; `--once` fails.
+
+Only a server's time starts a billing month. A link's count is kept by day, so it follows a change of `reset_day`, and it
+follows the link's hardware through renames, as its settings do. A metered link's count is stored ahead of its use, so a power
+loss adds up to 1 MB or so. It loses bytes only if the link suddenly carries more than 768 KiB within one write of the state.
+Packets that the truck's own queueing discipline drops do not count.

@@ -66,3 +66,21 @@ the longest pause in twelve such seeds was 0.5 s. Add jitter to a workload befor
 
 Timing on real packets needs a quiet host. `depot_exit` (200 Mbit/s) took 19.7 s at
 22 simultaneous runs; a build a few minutes newer took 18.0 s at two, and the simulation 17.8 s.
+
+## Generated workloads and the load generator
+
+`benchmarks/generate_workloads.py DIRECTORY` writes random workloads that vary one condition each. `--scenario road`
+combines varying rates, deep queues, handovers, small MTUs and middleboxes; `varied_road` adds lossless handovers,
+throttling, satellites, shared cells or a recorded `--trace`. `arrival`, `crowded_wifi`, `dock` and `paused_hosts` are depots.
+
+With real packets, several trucks need an emulator and a NAT router each. In `haul load`, a truck takes a new epoch after a temporary failure, and starts its files again. A `--workload` loses its NATs, and its times count from each
+truck's first packet. Forged joins have, in equal parts, an unknown token, a bad HMAC, no third ACK, or are replayed.
+
+| Field | Meaning |
+|---|---|
+| `live_connection_count` | Established at the end, at a server that still answers |
+| `accepted_join_count`, `refused_join_count`, `unanswered_join_count` | Real joins, judged from their packets |
+| `join_p99_ms` | From the SYN to the fourth ACK, without `--rtt-ms` |
+| `small_saved_*`, `medium_saved_*`, `large_saved_*` | Time to saved, for files under 1 MB, under 10 MB and larger |
+| `commit_gap_*` | Each connection's longest wait for a commit |
+| `resume_*` | From a reset to the file's reopening |

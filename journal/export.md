@@ -115,3 +115,45 @@ copy is served only once it is verified. A list would add a request to every exp
 One path remained between the two cases. A slow `get --partial` can outlast the upload's completion and
 eviction, and then reads a part of the complete object, which nothing verified. Before its last block,
 `get` now looks the upload up again, and hashes the rest of the file if it has been exported whole.
+
+## Keys, checks and removal in 0.3
+
+| Object | Key |
+|---|---|
+| `camera/front.mp4` of `truck-7` | `truck-7/camera/front@SHA256.mp4` |
+| A further version with that name and hash | `truck-7/camera/front@SHA256.UPLOAD_ID-SEQUENCE.mp4` |
+| Its prefix; from an agent, with `UPLOAD_ID` for `SHA256` | `.partial/truck-7/camera/front@SHA256.mp4.OFFSET-of-SIZE.GENERATION.LIST` |
+| Manifests, the catalog, checksum and hash lists, the names of begun prefixes, the cluster id, its members and other markers | Below `.haul/` |
+| Objects of a second cluster | Below `.clusters/CLUSTER_ID/` |
+
+Unusual bytes become `%XX` and long names a hash, so take `export_key` from `haul list --json` or the webhook. An S3 object has a content
+type, and the metadata `upload-id`, `modification-time`, `completion-time` and, percent-encoded, `label-KEY`.
+
+A truck's first replica writes the object, verifies it, writes a manifest and commits the record; the others take over after
+`cluster.export_delay`. Failures are retried independently, and trucks take turns, so one whose requests stall delays no other, unless `concurrency` is 1. A long outage fills the disks, and uploads then wait.
+A request fails after 30 s below 1 KiB/s, and is tried up to five times, over 4 to 8 s if the store throttles. On a slow uplink, objects take turns.
+
+### Lost objects
+
+| Check | In S3 | In a directory |
+|---|---|---|
+| Before calling a file saved without its bytes | Reads the object | Reads the file |
+| Before evicting | Reads it; for 5 s after its export, compares the size and ETag of the verified write | Reads it |
+| The scrub, which also replaces lost manifests | Compares size and ETag; reads it if the ETag is new or unknown | Reads it |
+| A ranged download | Compares each block with the object's hash list. Without a list, the first range waits for a read of the whole object | The same |
+
+Keep the servers' clocks synchronized: a replica whose clock differs by seconds downloads every object.
+Objects above 16 MiB have a hash list, unless a release up to 0.2.0 exported them; those get one at their first ranged download.
+Release 0.1.0 recorded no checksum of a prefix, so its first check or read records one.
+
+A lost object raises an alert and is written again from any copy. Without one, `get` exits with 1 until the file is sent again or the object
+restored, as it does for cold storage. Discard the output of a failed `get`. An object that the scrub cannot check sets `haul_export_failing`
+until it can.
+
+`haul remove` deletes a version's objects, noncurrent ones included, also from a full archive. If that fails, the servers keep trying; while the
+archive is down, an exported version stays listed. An export in progress is deleted as it arrives. A version under S3 Object Lock stays listed and
+readable, here and in the bucket, and the command exits with 1. So does one that is being exported to a bucket with a default retention.
+
+Objects that `--keep-exported` or release 0.1 left are never deleted, nor are that release's objects in a shared archive; `remove` names them.
+
+One truck leaves a third of the export's memory to the others, and at least one part if two fit.

@@ -216,7 +216,7 @@ whole share. With other rotations, queues and numbers of competitors, one modem 
 ## One server
 
 The real `haul serve` over veth with 1500-byte packets and no offloads, with TLS, SHA-256 and
-`fdatasync`, loaded by [`haul load`](../docs/load.md). The server and the softirq of its packets share
+`fdatasync`, loaded by [`haul load`](../docs/testing.md#load-generator). The server and the softirq of its packets share
 `--cores` processors, and all their non-idle time counts. Each command needs root:
 
     benchmarks/server_capacity.py SCENARIO --moderation-us 50 --directory DISK_DIR [OPTIONS]

@@ -72,3 +72,27 @@ The check found the study's argument overstated. A read lease does delay `O_TRUN
 For B, a `copytruncate` copy in a readable `olddir` can be recovered, which the agent [now does](copies-outside-the-spool.md). A hard link would survive
 a deletion, but [stops logrotate](bugs/killed_agent_loses_deleted_log.md). The deleted scripts `copytruncate_without_copy`, `killed_agent_loses_deleted_log` and `clean_stop_loses_log_without_space` still show their
 losses, now with gap records. Their replacements assert those records, and are therefore not as strict.
+
+## Behavior by event
+
+| Event | Result |
+|---|---|
+| Rename, move or deletion | The agent reads on. A start finds the log again by its inode, in systemd's descriptor store, or through its writer |
+| A move to a path with another rule | That rule applies, unless the base name is a rotated one |
+| `copytruncate` | A copy in the spool named like `engine.log.1` or `engine.1.log` adds its further bytes, and is deleted with the capture. Compressed copies are uploaded too. A plain, gzip, xz or zstd copy outside the spool adds them if it is in an `olddir` of `/etc/logrotate.{conf,d}`, or up to three directories below the spool's parent. Later copies there, of generations that the agent never read, are saved as `engine.TIME.log`. A copy whose name, directory and `olddir` fit two logs equally continues neither |
+| Preallocation | Trailing zeros, from 4 KiB on, wait for later bytes or the end |
+| An update in place | The generation is uploaded when it ends, and `NAME.overwritten` has its first content up to the last replaced byte. On FAT and network file systems, a change of the last 4 KiB counts as a truncation, unless the middle of a log above 64 KiB is unchanged |
+| `shred`, or another overwrite of most of the first 4 KiB | The generation ends with its captured bytes, as at a truncation. Further overwrites are updates of the next one |
+| A writer without `O_APPEND` | After a truncation, the version starts with as many zeros as the log had bytes |
+| A power loss cuts the log | The capture completes the version, and the next one starts at the cut |
+| An earlier generation stays open or fails | Later ones complete after 30 s (1 s with `--once`), and rank above it. After a restart it is saved under its rotated name, or as `engine.log.ID.deleted` |
+| Little space, or `capture = false` | The log itself is uploaded, and a clean stop copies a deleted one into the spool or `state_dir` |
+
+Captures grow while 1 GiB, or a tenth of a smaller disk, stays free above `min_free_space`; expendable files count as free, and are deleted for them.
+At half of that, they give up the bytes of logs that are still in the spool.
+Up to 4,096 generations wait at once; further logs are ordinary files.
+
+`min_free_space` deletes a moved log only if the rules of both its name and its path are expendable; a rotated name in the same
+directory needs no rule of its own. It also deletes the captures of expendable logs that have ended.
+
+`haul log` marks its log with the empty file `.haul-log-NAME`, which is not uploaded. A rotated file that the agent first sees after the rotation is saved under its rotated name, with the log's rule and requests. A followed log's `deadline` counts from its first observed write.

@@ -112,3 +112,32 @@ they differ from this draft.
 The first batching stopped eviction on a full disk. A refused `send` that is repeated several times a second completes its saved files again, each
 completion needs a new manifest before the eviction, and the manifest was always a second late. `test_eviction_lets_a_small_disk_pass_on_more_than_it_holds`
 went from 2 s to its timeout. While the store refuses uploads for space, entries now take the 100 ms interval of removals.
+
+## Starts and rebuilds, case by case
+
+Twice per `catalog_delay`, and at least every 12 hours, each truck's first replica writes its exported and removed records to immutable
+**segments** below `.haul/catalog/`. A **checkpoint** then replaces the manifests, which are deleted, and records of that age leave the index.
+Refills, handoffs and rebuilds therefore take the time of a day's files, whatever the history. Without eviction, records stay in the index. Queries keep up to 256 MiB of segments in memory.
+
+The checkpoints and the later manifests restore exported uploads, their order, removals and undelivered events. Each server process appends manifests to its own numbered
+stream, about once a second under load, and each disk stores how far it knows every stream. After a start, a replica catches up from the
+two others. If one of those has just started too, and it cannot continue as its last process, it also reads the manifests beyond its positions:
+
+| The replicas have | Until that read has ended |
+|---|---|
+| Restarted, with at least one on its disk and without a reboot, as `/dev/shm` shows; or rebooted while half of the voters ran | Agents with state upload. `send`, an agent without state and queries get exit code 75, except `get` of the last 50,000 uploads since the start |
+| Otherwise: all rebooted, or have backups or empty disks | Every server answers 75 |
+
+A data directory keeps its cluster id. Empty ones take the archive's if they keep the members' names and peer addresses, or the map's id; so
+never give two single servers one `prefix`. `.haul/cluster-id` and the directories below `.haul/index/` have the ids.
+
+| Situation | Action |
+|---|---|
+| `haul status` names candidates, or all members have new names | Set `cluster_id` |
+| Replacement servers have started without `[export]`, or with a wrong `prefix` | Download their uploads, correct the table, empty their data directories again and delete the map in etcd. Or set `cluster_id` as `haul status` says, and move from a wrong `prefix`, to continue as a new cluster |
+| A new installation resembles one in the archive | Set `cluster_id` to 32 random hexadecimal digits |
+| `haul status` names a damaged manifest or checkpoint | Restore it, or delete it to accept that its uploads and removals may be missing |
+| The backups are from release 0.1 | Set `rebuild_index` for one start, which reads every manifest, and `cluster_id` if a later release has continued them |
+
+After the upgrade of a cluster to 0.3, each server reads the earlier manifests once.
+Meanwhile files are saved, but queries wait as in the first row, and so does a `send` of a name that an agent has used.

@@ -49,3 +49,27 @@ One replica is gone and a second restarts: the trucks that both serve wait. The 
 be old, and the missing one may hold the only other copy. A stamp on the disk cannot help, since a
 restored copy has it too. Automatic replacement does not assume that the disk is intact; the operator
 says so with `haul cluster remove --lost`.
+
+## The mechanisms of 0.3
+
+| Part | Mechanism |
+|---|---|
+| Placement | A truck's name hashes to a partition, which rendezvous hashing gives three servers |
+| Writes | The entry server batches appends for up to 500 ms and sends them to all three; `haul_cluster_cross_zone_sent_bytes_total` shows the cost. Few opens are in progress at once, and trucks take turns |
+| Links | Frames are numbered, and requests are repeated only after a gap, so overload creates no work. Replies and small files have their own connection |
+| Entry servers | Frames carry their sender's delay and CPU load. A server that is clearly worse than a truck's other replicas redirects it at a bounded rate, busy trucks first. One with far more busy trucks than the mean sheds them gradually. An evenly loaded cluster moves nobody |
+| Catch-up | A starting server has a new incarnation, and answers once it has merged both other replicas' changes. Two acknowledgements count only if each names the other's incarnation, which excludes a replica that was wiped in between. It needs no merge if `/dev/shm` proves its disk unchanged and half of the members have seen no other process since |
+| Voters | Nine members, taken from each zone in turn, hold revocations, orders and epochs, and confirm the map for a query that lacks its third replica. They change when one is declared lost or a handoff ends. Such a handoff also writes to a majority of the next voters, and waits until one has the earlier writes |
+| Time | A server's clock dates uploads, reports and requests unless it is over 60 s from the median of the voters, which it logs |
+| Repair | Missing bytes are fetched from a replica or the archive at `repair_rate`; more slowly on a saturated server, and without a limit while a client waits |
+| Handoff | A new replica merges from two replicas of every earlier set, once so many members have stored the new map that no restored disk or etcd can revive the old one. An old replica deletes a copy that two new ones or a checked object confirm, and offers them any other |
+
+Servers that are appended to a static map stay unready: empty disks start a partition only if most members have stored the same map, and none that answers has another. A server holds its lease only while its disk commits and its peers reach it. A change exits with 75 while the running handoff merges its records, or if it gives a leaving server another zone. Beyond 32 changes of one handoff, a member without a lease can still be drained or replaced, up to 64.
+
+**A handoff waits** for bytes that only a leaving server may have. If that server is silent, start it or declare it lost. If its copy of a
+complete file is damaged, `haul status` of a receiver names the file: send it again, or remove it. Other damaged bytes are skipped, and
+the drained server keeps its copy. `get` of such a version fails, and `cluster remove` exits with 75, until the copy is readable or the
+file is sent again or removed; `haul list` shows it with `one copy`. `remove --lost` gives those versions up.
+
+**An unrepairable upload** (`haul_cluster_unrepairable_total`) normally lacks only uncommitted bytes of a lost disk. If committed
+bytes are damaged everywhere, `get` names the offset; sending the file again repairs them.

@@ -66,3 +66,11 @@ A skip is a pause of everything, also of requests in flight. Two seeds from 5000
 
 One run of seeds 1 to 5 ended with a segmentation fault in seed 3. A review of the callbacks of decisions, deletions, takeovers, holds, the scan and `PolicyLoad` found no dangling reference,
 and no later seed has crashed. The cause is unknown. That seed was the third of its process, so a reproduction needs `--seed 1 --count 5`, at about 3b735549, under AddressSanitizer.
+
+## Intervals and ordering as shipped
+
+A pass starts every hundredth of the lowest `max_age`, and at least every 6 hours. An erasure by age deletes nothing that commits while it runs; it first stops an incomplete upload, which the truck then starts again. Sending a file again only widens its recording for holds.
+
+Holds and rules reach the archive before their commands succeed. A change that failed may still take effect: repeat it, or its opposite, until that succeeds.
+With all servers up, `hold list` and `retention show` complete it first. After a restore or a rebuild, nothing is deleted
+until the servers have read the archive. Without an archive, a restore of all disks also restores the holds and rules of that time.

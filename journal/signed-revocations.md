@@ -45,3 +45,13 @@ A confirmation now means "I have merged all that this peer offers" instead of "o
 
 A serial number of 0.2.0 is random, so it does not identify its key. Servers now hash the key of each certificate that they see, record it
 with the truck's last handshake, and check it against the revoked numbers. Session tickets are kept on the server, so no message grows.
+
+## The rules as shipped
+
+`haul status` names the revoked serial numbers that no signed list covers, such as those of an earlier release. They stay revoked, but
+once every server has run since the upgrade, a disk takes them only from two peers. Install the newest `crl.pem`; `revoke --admin --serial` adds one that it lacks.
+
+A starting server serves nothing but its own status until it has the revocations of a majority of the servers, and of the nine voters. A running one serves operators and
+stores a truck's bytes only if half of the voters, counting itself, had the same revocations within 0.5 s; for a truck, so must
+another of its replicas. The answer is otherwise "unavailable". `haul status` and `haul fleet status` are exempt, since they must
+explain such a server. During a partition, install the list on each side that has at least half of the voters.

@@ -40,3 +40,34 @@ counts are too small to say which change mattered.
 A transport seed takes about 15 ms and a cluster seed about 0.5 s of CPU. The profile is flat: the
 largest part is the TLS handshakes, at a quarter or more. A model of TLS would save that, and would remove
 the layer that keeps P1; it stays.
+
+## Faults and checks of 0.3
+
+Overload seeds charge CPU, disk and network time, at a hundredth of a real server's speed.
+
+| Target | Overlapping faults of the cluster seeds |
+|---|---|
+| Server | Kill, pause, power loss, a zone and one more server, an index rebuild; clock steps, slews and reboots |
+| Network | Full and one-way partitions; loss, duplication and reordering |
+| Disk | Full, slow, blocked or failing; empty, an old copy, flipped bits, unreadable sectors |
+| Map | etcd down or restored; a server joins, is drained or is destroyed |
+| Archive | Lost, altered and locked objects; refused, corrupted and late requests; a failing webhook |
+| Truck | Kill; power loss; FAT; a full spool; lost, old or unwritable agent state |
+
+Faults that destroy synced data hit one server until the cluster is healthy again. Some seeds finally lose every disk or restore
+all from backups, and continue from the archive. Others fail over to a replica whose disk is full.
+
+| Moment | Check |
+|---|---|
+| Each answer | It agrees with every earlier answer. An upload reopens lower only after a disk fault, an eviction, a fork or an early commit |
+| A sample of the commits | Two disks hold the bytes in synced blocks, or the archive does |
+| An agent seals or deletes | The file had exactly those bytes, and they are saved |
+| A spool has drained | Each byte that a followed log is promised is saved, and any other loss from a version has a gap record. The delays allow for slow jobs |
+| A copy or an object is deleted | Enough others exist, or an operator ordered it |
+| An erasure by age | The file's true age has reached the limit |
+| After the faults | Spools drain and servers answer. Each version has three copies or its object, and each completion one event id |
+
+A version may be unreadable only if a fault hit its last copy: an evicted version's object, or a single server's disk.
+
+Threads, sockets, HTTP and etcd itself are absent; system tests cover them. Competing flows are models. `haul simulate`
+models the hosts' timers, receive ring and turn interval, but not their processor time.

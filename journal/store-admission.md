@@ -49,3 +49,29 @@ the cost of one read.
 
 Replication (640 MiB), export (128 MiB) and the index now take shares of `limits.memory`. Its default
 rose from 2 to 3 GiB, which leaves the receive buffers as they were.
+
+## The rules of 0.3
+
+A worker hashes many uploads' bytes, appends them to a segment with `O_DIRECT` and syncs. Offsets are reported
+once a synced journal record covers them. Small files, last bytes and urgent files have batches of their own; from 32 uploads on, other bytes wait up to 32 ms for a shared one. Bytes from before a resume are read back before completion. The truck waits
+while that advances. If it gives up, the server reads on and completes the version.
+
+### Admission
+
+An upload that cannot fit, or exceeds its truck's quota, is refused with exit code 75.
+`minimum_free_space` stays free, as does room for an index merge. Uploads reserve their expected size: one truck at most
+half of what the others leave, and only while it sends. An upload grows only while all of its rest fits, so prefixes do not
+block each other after a restart. A commit is padded to 4 KiB, and a file with more padding than bytes, such as a slowly followed log, counts
+as its padding. Evicted uploads count toward no quota, and only the free space limits a repair or a handoff.
+Without `truck_quota`, a truck that holds more than half of the disk leaves the last eighth to the server's other trucks.
+After a refusal, a server that evicts exports the prefixes of files, but not of streams, that have been idle for 5 minutes, whatever `partial_idle_time` says.
+
+| Fault | Result |
+|---|---|
+| A data write fails | Its uploads resume from their last offset. |
+| Journal writes keep failing, or the file system has become read-only | The server is unready and only reads. |
+| A read of an unfinished upload fails | The upload pauses. After 15 s of errors the extent counts as damaged. |
+| The disk is full | Eviction and removal continue, also after restarts. Uploads may use half of `reserve`, as may the records of delivered events, and a catch-up another fifth. A replica that has missed more stays unready until space is freed, and still applies the removals of its copies. |
+| An index file is deleted, truncated, or damaged in both copies | The server gives no answer that depends on it. Start with an empty directory, or accept the loss as the message says. |
+| The disk is not mounted, or is another server's | The server answers nothing: a marker in `state_dir` records the store and its mount point. |
+| The directory was deleted | Peers or the archive refill it; peers do so also if the host served another installation before. Without them it takes uploads, but calls no file absent until the marker is removed: `list` and `erase` exit with 75, and so do `get` and `remove` of an unknown file. |

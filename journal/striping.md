@@ -103,3 +103,78 @@ whole flights would use it, but would exceed the limit of 3% sent twice, and was
 
 An obstructed multipath connection was at first closed at once, like a plain one. In `fast_path_loss` that discarded megabytes
 that had arrived above a gap: 2 of 32 seeds paused for 2.5 and 3.3 s. With a wait of 2 s the longest pause was 1.7 s.
+
+## The rules of 0.3
+
+A frame is a 32-bit big-endian length and a Protocol Buffers message, defined in `src/upload/protocol`. Unknown
+messages and fields are skipped. `Hello` and `SessionClose` have a fixed encoding, so any release can read a refusal.
+
+| Truck | Server | Purpose |
+|---|---|---|
+| `Hello`, `JoinPool` | `Welcome`, `SessionClose`, `PreferredServers` | Start a connection; name the truck's replicas |
+| `ReserveOrdinal`, `AssignOrdinal` | `Reserved` | Order versions |
+| `Open`, `Attach`, `Close` | `Opened`, `OpenCredit`, `Admission` | Resume at an offset whose hash state the truck checks |
+| `Data`, `EndBulk` | `Receipt`, `Rejected`, `Progress`, `Staged`, `Committed` | Carry one range. `Staged` bytes are on one server and not saved; a truck accepts them in `Open` |
+| `SealUpload` | `Checked`, `Completed`, `Failed` | Read back resumed bytes, and verify size and SHA-256. An agent sends it after a commit |
+| `Subscribe` | `DocumentPart` | Orders |
+| `TruckReport`, `DocumentPart`, `Heartbeat` | `DocumentReceived`, `HighestStamp` | Reports and listings, stamped with a session number from `ReserveOrdinal` and a monotonic time. An agent that is told a higher stamp continues it until it has a higher number |
+| `AbandonConnection` | `RecordFailure` | End a lost or altered connection |
+
+Opens run ahead of the data, and a new file's first bytes precede any reply. A small file takes one round
+trip, or three on a new connection. `haul send`, and an agent's first file, need one more for the ordinal.
+
+A busy server allows a pool as few as two open uploads. Followed logs and upload streams leave up to half of them, at most 8, to waiting files.
+If the rest are too few, each closes in turn once it has committed what it had when it opened, or after 5 s. Those of a higher priority get up to half of the rest as soon as a turn ends, and stay open.
+
+### The pool
+
+One multipath connection races on every link. A link gets a plain TCP connection if it strips options, proxies TCP or
+fails to join; its first round trip runs beside the race. A link whose RTT is too long to reconnect within 2 s always
+keeps one in reserve. A connection counts only once the server has authenticated, so a captive portal is just a
+broken link. All share one congestion group.
+
+A middlebox can forge every ACK, so a connection is *stalled* when no reply inside TLS confirms progress. Its links
+then get new connections, with a backoff while another works. A link that alters bytes stays on its own connection.
+A connection whose written bytes would delay a more urgent upload by over 5 s is closed once a new one works on its link.
+
+The pool changes servers as a whole: when the server is silent, refuses, redirects or commits late. To spare an
+overloaded server, it rarely repeats a queued handshake, and an idle pool tries one link and server at a time.
+
+A link's status has a kind (`subflow`, `plain` or `unusable`, with the cause) and a limit: `network`, `proxy`, `server`,
+`source` (the disk), `priority`, `backup`, `faster_link` or `idle`.
+
+### Ranges
+
+TCP cannot take bytes back, so a connection gets a short range only when few bytes wait in it or in a proxy. It takes the first of:
+
+1. a copy of the range that blocks the prefix;
+2. a copy of a range whose connections are stalled or far slower;
+3. the next unsent range, by priority and age, unless another connection would finish everything sooner;
+4. a copy that would arrive before its original.
+
+A range is one TLS record. Below 64 Mbit/s it has at most 8 KiB, so that it still arrives within 2 s if the link collapses.
+While receipts are late and no connection is usable, each whose ranges TCP has acknowledged still sends 1 KiB every 500 ms.
+
+A busy server requests *bulk* ranges, which are longer, and reads and receipts them every 250 ms. `EndBulk` precedes anything else and
+makes it read at once. Live uploads, those with a priority, copies, and a file's last second and 64 KiB are never bulk.
+A commit of bulk ranges waits for the next receipt. If the truck defers ACKs, receipts travel with them, at most 320 ms apart.
+
+The server stores only a prefix, and buffers up to an upload's *credit* beyond it, within `limits.memory`. Bytes at the prefix
+need none, so without credit an upload continues on one connection.
+
+A range is compressed with zstd if that saves 5%. Offsets, hashes and stored bytes are the original's. Attempts back off
+on video, and take at most half of their thread unless a link is metered.
+
+An upload fails temporarily after 61 s without any commit or higher `Checked` or `Staged`, or 61 s after a later upload has overtaken it with no outage since.
+After a reopening, `Checked` may start again lower, for five times the upload's size in all.
+A check before `Opened` ends the speculative bytes. Unless it reads 4 MiB within 5 s, later finished files above 4 MiB wait for it.
+
+| Quantity | Limit | Beyond it |
+|---|---|---|
+| Frame; range; compressed range; unread replies | 8 KiB; 256 KiB; 16 KiB; 2 MiB, and 3% of `limits.memory` for all sessions | the session ends |
+| Open uploads | 256 per pool; 262,144 per server | the truck waits |
+| Credit | 16 MiB | `Rejected` |
+| Idle upload | 70 s | closed until needed |
+| Connections | 64 per pool, and per truck on a crowded server | the oldest ends |
+| Bytes awaiting storage; small messages between receipts | 16 MiB; 2,048 | the server stops reading |
+| TLS handshakes | `limits.handshakes`; 30 s each | reset |

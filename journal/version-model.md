@@ -61,3 +61,45 @@ other branch is already safe, since each handoff needs two replicas of the commo
 merged map, which is an ordinary chain of interrupted handoffs through the memberships of both. At first it ended with the
 stored branch's members. One seed restored a backup of a short branch, whose members included two servers destroyed since, and no
 quorum was left. It now ends with the members of the higher version.
+
+## Details of the rules of 0.3
+
+Trucks order their versions, because messages can arrive late. Each attempt has an **ordinal** (epoch, counter, step), shown as
+`completion_sequence`, and the highest completed one is the latest. An agent reserves an epoch at each start, and counts within it.
+`haul send` reserves the name's next step.
+
+A reservation needs two current replicas, each of which grants only a value above all that it knows. An epoch also needs a majority of the
+voters, and for an agent with state then only one current replica or two stale ones. Writes need no current replica, so agents
+save files through faults that stop queries. A handoff's new replica commits before it has merged, but only epochs that were granted during that handoff.
+An id from an agent's state may already have a Seal, so its Open needs two current replicas or all three, and a confirmed map. After 3 s without them the file starts a new version.
+
+An agent sends a Seal only after its attempt has a commit, so every later reservation outranks a Seal that is still in flight. If the
+first Open shows another agent's higher epoch under the name, the agent reserves a new epoch for that file.
+
+An agent seals a name's files in order of appearance. One that stays open or fails delays the later ones by 30 s, and then
+completes below them. After a start, a rotated log keeps its name only if the servers know no attempt
+that the agent's state lacks; otherwise it is saved under its rotated name.
+
+A **tombstone** covers the attempts up to the highest that `remove` read, and frees the copies that they own. A truck whose attempt is
+covered starts another; a stream (`send -`, `UploadWriter`) that has a commit fails instead. A removal by age first **fences** an
+incomplete attempt on all three replicas, which then acknowledge nothing further for it, and reads the version again.
+
+A later attempt **adopts** a copy once two replicas, current ones for a stream, store the attempt and show no such tombstone.
+A removal exits with 75 unless two current replicas store its tombstone and show no later attempt.
+
+A replica executes each deletion. Servers first agree on it, by Paxos on the version's **intent**. An intent is written before the holds are read, and a hold before its
+command reads the intents, so one sees the other. Both go to a manifest before the replicas, and only replicas that have read the archive answer.
+A hold, a later attempt or changed retention rules cancel the intent; after a crash the replicas continue it.
+If the archive may have locks, the objects are deleted before the tombstone, and a refusal cancels the intent too.
+If a DELETE may then still arrive, no later attempt relies on the object, and a hold returns its bytes to the replicas.
+`get` exits with 75 between the decision and the tombstone.
+
+A version's state is the merge of its index record and its entry in the truck's catalog. Numbered **roots** name the
+segments, and one replicated record has the highest. A replica drops a record only if the segments of its own root include it, and every reply
+names that root. A later change returns the record to the index. After 14 `catalog_delay`s, at most 14 days, a purged tombstone keeps only
+hashes, which stop old disks and late requests, and keep the name's order.
+
+An id from an agent's state may have a Seal in the segments, so an unfinished record names the latest root that has none. Without that proof or a lookup,
+the agent takes a new id if no replica has a record and the root has no completion of its ordinal; otherwise the file waits for the archive.
+
+Release 0.1 did not order unfinished versions, so `get --partial` may ask for `--sha256`. Its versions have no times, and its tombstones keep their objects.
