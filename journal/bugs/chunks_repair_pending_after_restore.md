@@ -1,10 +1,16 @@
-# With chunks, a repair stays pending after every disk is restored
+# Repeated reads kept a repair pending
 
-**Open, and not traced.** Only with `commit_through_archive`. In one of about 330 seeds of `haul stress chunks` (seed 60, at the commit that adds this file, unless
-the schedule has shifted), every disk is restored from a backup. One server then keeps a pending repair for more than 120 s: "no copy of upload 'clip-1.mp4' can be read at
-offset 17259". The audit stops there, so it shows neither a loss nor its absence.
+**Found by** `haul stress chunks --seed 60`, `agent --seed 400` and `cluster --seed 700121`, all at b9858b2d: about one seed in 300. One server kept a pending repair for more than 120 s, with
+"no copy of upload 'clip-1.mp4' can be read at offset 17259", and the audit stopped there.
 
-No source has those bytes, so the repair should end as unrepairable. Something probably requests it again: `StagingTimeout`, or the quorum reads of the chunks' scrub and deletion.
-It has no expected-failure test, since the seed depends on the schedule.
+**No loss.** A build that did not count that repair ran the same schedules to their ends, and the audits passed. In each, three disks and an object had every byte that the truck had been told of.
+The records also knew a larger size, which no disk had and no truck had been told of.
 
-**Also without chunks.** `haul stress agent --seed 400` at 62f778d9 ends with a pending repair, of which no copy can be read at offset 40960. It is not traced either, and may have another cause.
+**Cause.** A read asks two replicas for the known size, until the third has shown that nobody has it. A failed attempt for a requested size concludes nothing, since that size may not be synced yet.
+Only the following attempt without a size ends the repair as unrepairable. It waited for a backoff that grew to 6.4 s, and each new request, every 2 to 3 s in these seeds, started that wait again.
+
+The first guesses were wrong: neither chunks, `StagingTimeout` nor the restore had a part. Breakpoints in `RepairQueue` showed the requests.
+
+**Fix.** If no source has the bytes of a request, the concluding attempt follows after 50 ms. That is at most one further attempt for each request.
+
+**Test.** `RepeatedRepairTest`, which fails without the fix. The three seeds pass, on other schedules.

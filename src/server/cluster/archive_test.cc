@@ -335,6 +335,31 @@ TEST_P(ArchiveTest, FetchesNoEvictedPrefixForTheSakeOfLaterBytesThatNobodyHas) {
   EXPECT_EQ(status.counters.repaired_byte_count + status.pending_repair_count, 0U);
 }
 
+// A read requests a repair until the slow third replica has shown that it lacks the bytes too.
+TEST(RepeatedRepairTest, ReadsOfBytesThatNobodyHasLeaveNoRepairPending) {
+  TestCluster cluster;
+  const TestFile file = make_test_file("file", 400'000);
+  ASSERT_EQ(cluster.upload_prefix(0, file, 200'000).committed_offset, 200'000U);
+  cluster.run_for(1s);
+  cluster.set_send_delay(2, 20ms);
+  UploadState state = cluster.find_record(0, file).state;
+  state.add_synced_size(300'000);
+  for (std::size_t index = 0; index < 3; ++index) {
+    cluster.cut_power(index);
+    cluster.start_server(index);
+    ASSERT_TRUE(cluster.merge_state(index, file.key, state));
+  }
+  for (int count = 0; count < 100; ++count) {
+    cluster.get_node(0).read_versions(file.key, {}, [](const auto&) {});
+    cluster.run_for(count < 50 ? 100ms : 2s);
+  }
+  for (std::size_t index = 0; index < 3; ++index) {
+    const NodeStatus status = cluster.get_node(index).get_status();
+    EXPECT_EQ(status.pending_repair_count, 0U);
+    EXPECT_EQ(status.repair_failure, "");
+  }
+}
+
 TEST_P(ArchiveTest, ScrubDoesNotRepeatTheRepairOfBytesThatNobodyHas) {
   ASSERT_EQ(cluster_.upload_prefix(0, file_, 200'000).committed_offset, 200'000U);
   UploadState state = cluster_.find_record(0, file_).state;

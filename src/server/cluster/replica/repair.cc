@@ -210,7 +210,8 @@ void RepairQueue::handle_failure(Position repair, const Error& error) {
   notify_callbacks(repair, make_unexpected(error));
   // Whoever still waits repeats the request. A requested size may not have been synced anywhere.
   state.is_urgent = false;
-  const bool is_conclusive = std::exchange(state.size, 0) == 0 && !state.has_new_request;
+  const bool was_requested = std::exchange(state.size, 0) > 0;
+  const bool is_conclusive = !was_requested && !state.has_new_request;
   const bool is_absent = error.cause == ErrorCause::kNotFound;
   const bool is_damaged =
       error.cause == ErrorCause::kDamaged ||
@@ -233,6 +234,9 @@ void RepairQueue::handle_failure(Position repair, const Error& error) {
     SourceFault fault = SourceFault::kUnavailable;
     if (is_missing) fault = is_forked ? SourceFault::kFork : SourceFault::kMissing;
     check_handoff_need(repair, is_persistent ? SourceFault::kUnreadable : fault);
+  } else if (was_requested && (is_absent || is_damaged) && !state.is_counted) {
+    // The next request could otherwise precede the end of every backoff, and no attempt conclude.
+    schedule_repair(repair, context_.now + kRepairBackoff.first_delay);
   } else {
     retry_repair(repair);
   }
