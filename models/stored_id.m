@@ -10,6 +10,7 @@ const
   PROOF_CONFIRMS_MAP: true;
   SEAL_IS_NO_PROOF: true;         -- false: a reply with the agent's own Seal suffices
   AGENT_MATCHES_EVERY_SEAL: true; -- false: only the highest one of the replies
+  AGENT_COMPARES_FIRST: true;     -- false: an agent of 0.2.1 gets a hash state with a Seal, and accepts before it knows its own
 
 type
   Server: 0..3;
@@ -36,7 +37,7 @@ begin return is_member(s, servers[s].has_next_map) & (s != 3 | is_fenced); end;
 function is_pair(s: Server; t: Server): boolean;
 begin return s != t & may_commit(s) & may_commit(t) & servers[s].has_next_map = servers[t].has_next_map; end;
 
-function matches_content(s: Server): boolean; begin return servers[s].seal = 0 | servers[s].seal = content; end;
+function matches_content(s: Server): boolean; begin return servers[s].seal = 0 | servers[s].seal = content | !AGENT_COMPARES_FIRST; end;
 
 function is_confirmed(s: Server): boolean;
 begin return servers[s].has_next_map | !is_fenced | !PROOF_CONFIRMS_MAP; end;

@@ -1,4 +1,5 @@
 // Commits with two replicas down, the voters behind them, and restarts that resume.
+#include <gtest/gtest-spi.h>
 #include <gtest/gtest.h>
 
 #include <algorithm>
@@ -189,7 +190,8 @@ class StoredIdTest : public SevenServerTest {
                                                          .ordinal = ordinal,
                                                          .expected_size = file.seal.size,
                                                          .checks_order = true,
-                                                         .id_origin = origin});
+                                                         .id_origin = origin,
+                                                         .staging = staging_});
     const WriterLog& log = cluster_.get_log(writer);
     cluster_.run_until([&] { return log.opened || log.failure; });
     if (!log.failure && log.opened && log.opened->seal.value_or(file.seal) == file.seal) {
@@ -208,6 +210,7 @@ class StoredIdTest : public SevenServerTest {
 
   const Ordinal old_attempt_ = make_attempt(reserve_epoch(first_));
   TestFile other_ = make_test_file("other", 10'000, 2);  // With the key of `file_`.
+  upload::StagingSupport staging_ = upload::StagingSupport::kAccepted;
 };
 
 TEST_F(StoredIdTest, AnEarlyCommitOfRestoredAgentStateKeepsTheFirstSeal) {
@@ -256,6 +259,49 @@ TEST_F(StoredIdTest, ReplicasWithDifferentSealsAdmitNoId) {
   ASSERT_TRUE(cluster_.merge_state(first_, file_.key, {.seal = other_.seal}));
   ASSERT_TRUE(cluster_.merge_state(second_, file_.key, {.seal = file_.seal}));
   EXPECT_TRUE(needs_new_id(resume_file(first_, file_, old_attempt_)));
+}
+
+// An agent of 0.2.1 accepts an Opened with a hash state before it knows its own Seal. Its next Open
+// then has IdOrigin::kOwn, and it has forgotten the stored Seal.
+TEST_F(StoredIdTest, AnOldAgentGetsNoHashStateWithASeal) {
+  staging_ = upload::StagingSupport::kUnknown;
+  TestFile empty = make_test_file("file", 0);
+  empty.key.upload_id = other_.key.upload_id = {1};
+  cluster_.isolate_servers({first_});
+  ASSERT_TRUE(cluster_.upload_file(second_, empty, old_attempt_).is_completed);
+  if (resume_file(second_, other_, make_attempt(reserve_epoch(second_))).opened) {
+    start_early_handoff();
+    resume_file(first_, other_, make_attempt(reserve_epoch(first_)), ingest::IdOrigin::kOwn);
+  }
+  cluster_.isolate_servers({});
+  ASSERT_TRUE(cluster_.run_handoff());
+  EXPECT_TRUE(is_content(cluster_.read_file(third_, empty), empty));
+}
+
+TEST_F(StoredIdTest, AnOldAgentKeepsAnIdWhoseSealItMustCompare) {
+  staging_ = upload::StagingSupport::kUnknown;
+  ASSERT_TRUE(cluster_.upload_file(first_, file_, old_attempt_).is_completed);
+  const WriterLog log = resume_file(first_, file_, old_attempt_);
+  ASSERT_TRUE(log.is_completed);
+  EXPECT_FALSE(log.opened.value().resume_state);
+
+  TestFile empty = make_test_file("empty", 0);
+  empty.key.upload_id = upload::derive_upload_id(empty.seal);
+  ASSERT_TRUE(cluster_.upload_file(first_, empty, old_attempt_).is_completed);
+  EXPECT_TRUE(resume_file(first_, empty, old_attempt_).is_completed);
+}
+
+// An expected failure: journal/bugs/early_commit_replaces_seal.md. One agent has drawn the id, and
+// another one runs with a copy of its state.
+TEST_F(StoredIdTest, TwoAgentsWithCopiesOfOneStateKeepTheFirstSeal) {
+  cluster_.isolate_servers({first_});
+  ASSERT_TRUE(resume_file(second_, file_, old_attempt_).is_completed);
+  start_early_handoff();
+  resume_file(first_, other_, make_attempt(reserve_epoch(first_)), ingest::IdOrigin::kOwn);
+  cluster_.isolate_servers({});
+  ASSERT_TRUE(cluster_.run_handoff());
+  const bool has_first_content = is_content(cluster_.read_file(third_, file_), file_);
+  EXPECT_NONFATAL_FAILURE(EXPECT_TRUE(has_first_content), "has_first_content");
 }
 
 TEST_F(StoredIdTest, TwoCurrentReplicasAndTheVotersAdmitAnId) {

@@ -246,7 +246,16 @@ void WriteOperation::try_open() {
     return report_restore_progress(commit->held_size);
   }
   const std::uint64_t size = required_size > 0 ? commit->held_size : 0;
-  report_open(size, size > 0 ? commit->hash_state : Sha256State{});
+  const std::optional<Sha256State> resume_state = size > 0 ? commit->hash_state : Sha256State{};
+  // With a hash state, an agent of 0.2.1 accepts the Opened before it knows its own Seal, and
+  // forgets the stored one at its next Open, which needs no proof. See models/stored_id.m.
+  const std::optional<upload::Seal> seal = quorum_.get_highest(&WriteStatus::seal);
+  if (stream_.opening.id_origin == ingest::IdOrigin::kStored &&
+      staging_support_ == upload::StagingSupport::kUnknown && resume_state && seal &&
+      upload::derive_upload_id(*seal) != stream_.opening.key.upload_id) {
+    return request_new_id("it has a Seal that an agent of 0.2.1 might not compare");
+  }
+  report_open(size, resume_state);
 }
 
 // A second Seal would replace the first, so a stored id needs the evidence of a query.
