@@ -37,7 +37,7 @@ std::uint64_t select_root_number(const Context& context, std::uint64_t previous_
 
 // It is read back, since the condition also fails after an earlier try of the same request.
 void create_root(Context& context, SegmentCache& cache, RootObject root,
-                 const Callback<storage::CatalogRoot>& callback) {
+                 const Callback<UpdatedRoot>& callback) {
   if (const Expected<> writable = context.archive.check_writable(); !writable)
     return callback(make_unexpected(writable.error()));
   root.update_summary();
@@ -45,9 +45,13 @@ void create_root(Context& context, SegmentCache& cache, RootObject root,
   const auto read_root = [&cache, truck = root.truck, number = root.summary.number,
                           callback](const Expected<WriteResult>& result) {
     if (!result) return callback(make_unexpected(result.error()));
-    cache.load_root(truck, number, [callback](const Expected<RootPointer>& stored) {
-      callback(stored.map([](const RootPointer& object) { return object->summary; }));
-    });
+    cache.load_root(
+        truck, number,
+        [callback, was_written = result->has_value()](const Expected<RootPointer>& stored) {
+          callback(stored.map([&](const RootPointer& object) {
+            return UpdatedRoot{object->summary, was_written};
+          }));
+        });
   };
   context.target->put_object(
       {make_root_object_key(cache.get_layout(), root.truck, root.summary.number)},
@@ -55,7 +59,7 @@ void create_root(Context& context, SegmentCache& cache, RootObject root,
 }
 
 // Rewrites one segment at a time, so that a change of many needs the memory of one.
-class RootUpdate final : public Operation<storage::CatalogRoot> {
+class RootUpdate final : public Operation<UpdatedRoot> {
  public:
   RootUpdate(Context& context, SegmentCache& cache, RootChange change, ResultCallback callback)
       : Operation(std::move(callback)),
@@ -72,7 +76,7 @@ class RootUpdate final : public Operation<storage::CatalogRoot> {
                 std::make_shared<const RootObject>(RootObject{change_.base.truck}));
           cache_.load_root(change_.base.truck, number, bind_success_step([this](RootPointer root) {
                              root->summary.number > change_.base.root.number
-                                 ? finish(root->summary)
+                                 ? finish(UpdatedRoot{root->summary})
                                  : locate_versions(std::move(root));
                            }));
         }));
@@ -219,7 +223,7 @@ class RootUpdate final : public Operation<storage::CatalogRoot> {
     write_segments(std::move(entries), is_anonymous, bind_success_step([this, is_anonymous] {
                      if (is_anonymous)
                        return create_root(context_, cache_, root_,
-                                          bind_step([this](Expected<storage::CatalogRoot> root) {
+                                          bind_step([this](Expected<UpdatedRoot> root) {
                                             finish(std::move(root));
                                           }));
                      select_absorbed_segments(/*is_anonymous=*/true, anonymous_entries_.size());
@@ -297,8 +301,9 @@ class RootRepair final : public Operation<storage::CatalogRoot> {
   void check_segment() {
     if (unchecked_segments_.empty()) {
       return create_root(
-          context_, cache_, root_,
-          bind_step([this](Expected<storage::CatalogRoot> root) { finish(std::move(root)); }));
+          context_, cache_, root_, bind_step([this](const Expected<UpdatedRoot>& root) {
+            finish(root.map([](const UpdatedRoot& updated) { return updated.summary; }));
+          }));
     }
     cache_.read_entries(root_.truck, unchecked_segments_.back(),
                         bind_step([this](const Expected<SegmentEntries>& entries) {
@@ -352,7 +357,7 @@ void collect_page(Context& context, const KeyLayout& layout, const RootPointer& 
 }  // namespace
 
 void update_root(Context& context, SegmentCache& cache, RootChange change,
-                 Callback<storage::CatalogRoot> callback) {
+                 Callback<UpdatedRoot> callback) {
   start_operation<RootUpdate>(context, cache, std::move(change), std::move(callback));
 }
 

@@ -16,10 +16,16 @@ struct RootChange {
   Duration forget_delay = Duration::max();
 };
 
+struct UpdatedRoot {
+  storage::CatalogRoot summary;
+  // This update has written it, so its time is that at which the age of RootChange::base was read.
+  bool was_written = false;
+};
+
 // Returns the new root, which the caller must commit. If another server was first, it returns the
 // latest one instead, which may lack the change.
 void update_root(Context& context, SegmentCache& cache, RootChange change,
-                 Callback<storage::CatalogRoot> callback);
+                 Callback<UpdatedRoot> callback);
 
 // For an operator who accepts the loss: writes a root above `base` with the segments that can be
 // read.

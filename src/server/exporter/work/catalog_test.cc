@@ -1,6 +1,7 @@
 #include <algorithm>
 #include <map>
 
+#include <gtest/gtest-spi.h>
 #include <gtest/gtest.h>
 
 #include "server/exporter/segment/checkpoint.h"
@@ -103,6 +104,18 @@ TEST_F(CatalogTest, ARecordLeavesOnlyAtItsAgeAndKeepsIt) {
   EXPECT_EQ(version.state, state);
   EXPECT_GT(version.age, 135s);
   EXPECT_LT(version.age, 141s);
+}
+
+TEST_F(CatalogTest, ASlowRootUpdateLosesNoAge) {
+  select_fault_ = [](RequestKind kind, const std::string& key) {
+    const bool is_slow = kind == RequestKind::kPut && key.find("/segments/") != std::string::npos;
+    return RequestFault{is_slow ? Duration(10min) : 10ms};
+  };
+  const VersionKey key = store_record("clip", 1);
+  run_for(15min);
+  const CatalogedVersion version = find_version(get_root(), key).value().at(0).value();
+  EXPECT_GT(version.age, 15min - 3s);
+  EXPECT_LE(version.age, 15min);
 }
 
 TEST_F(CatalogTest, EachRootRenewsTheProofThatAnUnfinishedUploadHasNoSeal) {
@@ -208,6 +221,19 @@ TEST_F(CatalogTest, TheScrubReadsAManifestOnceAndRepeatsAPurgeOnce) {
   EXPECT_GT(std::exchange(data_request_counts_[RequestKind::kDelete], 0), 0U);
   run_for(3h);
   EXPECT_EQ(data_request_counts_[RequestKind::kDelete], 0U);
+}
+
+// An expected failure: journal/bugs/skipped_time_fails_retention_seeds.md.
+TEST_F(CatalogTest, AWriteThatOutlastsEveryPurgeLeavesNoObject) {
+  const TestFile file = export_file(make_test_file("clip", 1000));
+  const MemoryBucket::Object object = bucket_.objects.at(make_content_key(file));
+  ASSERT_TRUE(remove_file(file));
+  run_for(2h);
+  ASSERT_FALSE(has_object(file));
+  bucket_.objects.emplace(make_content_key(file), object);
+  run_for(3h);
+  const bool has_late_object = has_object(file);
+  EXPECT_NONFATAL_FAILURE(EXPECT_FALSE(has_late_object), "has_late_object");
 }
 
 TEST_F(CatalogTest, TheScrubChecksOnlyTheObjectsThatAListingDoesNotConfirm) {

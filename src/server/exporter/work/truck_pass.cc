@@ -110,6 +110,7 @@ class TruckPass final : public Operation<> {
   void look_up_records() {
     root_ =
         context_.store.find_catalog_root(batch_.truck).value_or(storage::AgedRoot{batch_.truck});
+    root_uptime_ = context_.store.get_uptime();
     if (root_.root.number == 0 || items_.empty())
       return handle_versions(catalog::CatalogedVersions(items_.size()));
     std::vector<upload::VersionKey> keys;
@@ -178,10 +179,22 @@ class TruckPass final : public Operation<> {
                                "another server may write the catalog of truck {:?}", batch_.truck));
     }
     update_root(context_, parts_.segments, std::move(change),
-                bind_success_step([this](const storage::CatalogRoot& root) {
-                  commit_root(context_, batch_.truck, root,
-                              bind_next_step(&TruckPass::look_up_records));
+                bind_success_step([this](const UpdatedRoot& root) {
+                  commit_root(context_, batch_.truck, root.summary,
+                              context_.defer_callback(
+                                  bind_success_step([this, root] { merge_root_age(root); })));
                 }));
+  }
+
+  // A root's age starts at its commit, so every entry would lose the duration of the update.
+  void merge_root_age(const UpdatedRoot& root) {
+    const Duration age = context_.store.get_uptime() - root_uptime_;
+    if (!root.was_written || !storage::should_adopt_age({}, age)) return look_up_records();
+    context_.store.merge_age(
+        storage::make_root_key(batch_.truck),
+        storage::get_age_marker({.catalog_root = root.summary}), age,
+        [callback = bind_next_step(&TruckPass::look_up_records)](
+            const Expected<UploadRecord>& record) { callback(get_outcome(record)); });
   }
 
   void write_manifests() {
@@ -247,6 +260,7 @@ class TruckPass final : public Operation<> {
   std::vector<UploadRecord>
       policy_records_;  // Holds and rules. They stay in the index and the manifests.
   storage::AgedRoot root_;
+  Duration root_uptime_{};  // When the age of `root_` was read.
   int update_count_ = 0;
   bool has_repeated_purges_ = false;
 
