@@ -41,7 +41,7 @@ A tie continues no log. Inside the spool the file is uploaded under its own name
 ## Generations that the agent never read
 
 A second rotation during a stop leaves a copy that starts with no captured byte. The same search now also takes the copies that are dated after the generation's last write,
-and not after the first write of its successor. It runs when a generation ends, and at a start if the log was empty and has been modified, or has moved out of the spool.
+up to the copy of a successor. It runs when a generation ends, and at a start if the log was empty and has been modified, or has moved out of the spool.
 
 Such a copy must be in the directory of the generation's own copy, or in the `olddir` that logrotate's configuration gives the log. A log that was empty has no own copy,
 so the paths and the date alone decide.
@@ -58,6 +58,11 @@ other code to be read, resumed or ended. Two things had seemed necessary, and ar
 | Search before any log is opened, and keep the log's name and order | Delays every capture at each start by a walk of up to 100,000 entries |
 | The log's name with an unknown order | Built first. A restart renamed the upload to `engine.log.ID.deleted` |
 | Take all copies since the birth of each new log | A first installation would upload old archives, and each new log would cost a search |
+
+Dates first bounded that range, and failed twice. An independent test showed that `renamecopy` and `delaycompress` date a copy after the next log, so no search took it.
+A successor's copy is therefore identified by its first 256 KiB too. And two copies with one timestamp were visited in the order of their names, the later one before the
+generation's own copy had identified the directory. That made a test fail in one run of six on a busy host. A successor that is not yet synced matches no copy, which can
+only save a generation twice.
 
 ## A log that the agent cannot see
 

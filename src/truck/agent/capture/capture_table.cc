@@ -163,8 +163,7 @@ CopyScope CaptureTable::make_copy_scope(const CaptureHeader& header) const {
   for (const Generation& generation : generations_) {
     const CaptureHeader& other = generation.get_header();
     if (other.name == header.name && other.number > header.number && !other.has_unknown_order)
-      scope.max_unread_time_ns =
-          std::min(scope.max_unread_time_ns, other.first_modification_time_ns);
+      scope.successors.push_back({other.first_modification_time_ns, generation.file});
   }
   return scope;
 }

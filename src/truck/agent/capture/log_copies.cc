@@ -4,6 +4,7 @@
 
 #include <algorithm>
 #include <filesystem>
+#include <limits>
 
 #include "base/rotated_name.h"
 #include "truck/agent/capture/log_reader.h"
@@ -16,6 +17,23 @@ std::string make_dated_name(const std::filesystem::path& log_name, std::int64_t 
       log_name.parent_path() / log_name.stem(),
       absl::FormatTime(kRotationTimeFormat, absl::FromUnixNanos(time_ns), absl::UTCTimeZone()) +
           log_name.extension().native());
+}
+
+bool is_source(const OutsideCopy& copy, const CopyScope& scope) {
+  return copy.modification_time_ns == scope.source_stat.modification_time_ns &&
+         copy.file->read_stat().value_or(FileStat{}).inode == scope.source_stat.inode;
+}
+
+// A date alone proves nothing: a rotation may write its copy after the next log's first line.
+bool is_copy_of_successor(const OutsideCopy& copy, const CopyScope::Successor& successor) {
+  if (copy.modification_time_ns < successor.first_modification_time_ns) return false;
+  Buffer bytes(kChunkSize);
+  const Expected<std::size_t> size = successor.file->read(0, bytes);
+  if (!size || *size == 0) return false;
+  Buffer copy_bytes(*size);
+  copy_bytes.resize(copy.file->read(0, copy_bytes).value_or(0));
+  return !copy_bytes.empty() &&
+         std::ranges::equal(copy_bytes, Bytes(bytes).first(copy_bytes.size()));
 }
 
 }  // namespace
@@ -31,23 +49,39 @@ std::optional<Comparison> LogReader::search_outside_copies(const CaptureSettings
   const std::int64_t read_time_ns = header_.source_stat.value_or(header_.stat).modification_time_ns;
   const std::int64_t min_unread_time_ns =
       std::max(read_time_ns, header_.stat.modification_time_ns) + 1;
+  // The search of a successor covers the copies after its own.
+  std::int64_t max_unread_time_ns = std::numeric_limits<std::int64_t>::max();
   std::optional<Comparison> own_copy;
   std::string own_directory;
+  // The order of copies with one modification time is unknown, so they may follow the own copy.
+  std::vector<OutsideCopy> simultaneous_copies;
   const auto visit_copy = [&](const OutsideCopy& copy) {
+    std::erase_if(simultaneous_copies, [&](const OutsideCopy& other) {
+      return other.modification_time_ns != copy.modification_time_ns;
+    });
     if (!is_empty && !own_copy) {
       const Expected<Comparison> comparison = compare_file(settings_, copy.file);
       if (comparison && comparison->kind == Comparison::Kind::kExtension) {
         own_copy = *comparison;
         own_directory = copy.directory;
+        for (const OutsideCopy& other : simultaneous_copies) {
+          if (other.directory == own_directory) add_unread_generation(other);
+        }
         return header_.has_outside_copy;
       }
     }
-    if (header_.has_outside_copy) return false;
-    if (copy.modification_time_ns > scope.max_unread_time_ns)
-      return is_empty || own_copy.has_value();
+    if (header_.has_outside_copy || is_source(copy, scope)) return false;
+    if (copy.modification_time_ns > max_unread_time_ns) return is_empty || own_copy.has_value();
+    if (std::ranges::any_of(scope.successors, std::bind_front(is_copy_of_successor, copy))) {
+      max_unread_time_ns = copy.modification_time_ns;
+      return false;
+    }
     if (copy.directory == own_directory ||
-        ((is_empty || copy.is_configured) && copy.modification_time_ns >= min_unread_time_ns))
+        ((is_empty || copy.is_configured) && copy.modification_time_ns >= min_unread_time_ns)) {
       add_unread_generation(copy);
+    } else if (!is_empty && !own_copy) {
+      simultaneous_copies.push_back(copy);
+    }
     return false;
   };
   settings.find_copies({header_.get_log_name(), header_.stat.modification_time_ns,

@@ -77,9 +77,15 @@ struct Comparison {
 };
 
 struct CopyScope {
+  // A later generation of the same log, which the agent has read.
+  struct Successor {
+    std::int64_t first_modification_time_ns = 0;
+    std::shared_ptr<GenerationFile> file;
+  };
+
   std::set<std::string> log_names;  // Of all generations.
-  // A later copy belongs to a generation that the agent has read.
-  std::int64_t max_unread_time_ns = std::numeric_limits<std::int64_t>::max();
+  std::vector<Successor> successors;
+  FileStat source_stat;  // Of the log itself, if a rotation has moved it among the copies.
 };
 
 bool is_zero(Bytes bytes);

@@ -95,7 +95,7 @@ void match_last_source(const MatchJob& job, const std::shared_ptr<LogReader>& re
       (match.candidate.is_recovered &&
        match.candidate.file->read_usage().value_or(FileUsage{}).is_linked);
   if (may_hide_rotations && header.path == header.name && header.moved_path.empty())
-    reader->search_outside_copies(settings, {job.log_names});
+    reader->search_outside_copies(settings, {job.log_names, {}, match.candidate.stat});
   const auto comparison = reader->compare_file(settings, match.candidate.file);
   if (!comparison) return;
   const bool has_lost_tail = header.gap_cause == GapCause::kReboot ||

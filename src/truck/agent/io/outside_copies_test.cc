@@ -117,6 +117,23 @@ TEST_F(UnreadCopyTest, LaterCopiesAreSavedUnderDatedNames) {
   EXPECT_THAT(list_complete_versions("engine.log"), testing::ElementsAre("sent unsent", "latest"));
 }
 
+TEST_F(UnreadCopyTest, CopyWithTheModificationTimeOfItsPredecessorIsSaved) {
+  near_.write_file("old/engine.log.2", "sent unsent");
+  near_.write_file("old/engine.log.1", "second");
+  last_write_time(near_.directory / "old/engine.log.2",
+                  last_write_time(near_.directory / "old/engine.log.1"));
+  spool_.write_file("engine.log", "latest");
+  expect_unread_copies({"second"});
+}
+
+TEST_F(UnreadCopyTest, CopyThatIsDatedAfterTheNextLogIsSaved) {
+  near_.write_file("old/engine.log.2", "sent unsent");
+  spool_.write_file("engine.log", "latest");
+  near_.write_file("old/engine.log.1", "second");
+  last_write_time(near_.directory / "old/engine.log.1", last_write_time(path_) + 1s);
+  expect_unread_copies({"second"});
+}
+
 TEST_F(UnreadCopyTest, ConfigurationIdentifiesACopyWithoutItsPredecessor) {
   far_.write_file("conf.d/engine", fmt::format("{}/spool/*.log {{\nolddir {}/old\n}}",
                                                near_.directory.native(), far_.directory.native()));
