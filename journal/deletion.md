@@ -50,6 +50,11 @@ deleted the file. Reading the code showed a second fault: with an archive, the r
 A proposal that reached one replica, which then went down, appears later, as any failed quorum write can; the model's atomic index hides that.
 A review found that a release overlooked a failed `hold add` of its case, which the next list then completed, so a release completes additions first.
 
+A second independent test stalled the archive's reply for longer than the client waits. The release then went on after the operator had added the holds again:
+each batch of 512 read its records anew, and outranked the additions. All batches now reserve above the one listing, so they tie with a later addition at most, which
+wins by its content. The same tie could let an abandoned `retention set` beat a later one, so the rules' content starts with their time. That the abandoned change takes
+effect after a `hold list` stays possible: a fence would make every read a write to the archive. Only a later successful change settles the result, as the manual says.
+
 The system test found that servers stored an estimate for an unknown start, 15 minutes before the end, so a hold with `--until` missed a longer
 recording. The record now says that its start is estimated.
 

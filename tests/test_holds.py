@@ -15,7 +15,8 @@ from harness.export_checks import (
     check_downloads, export_files, make_config, wait_for_eviction, write_files)
 from harness.export_targets import DirectoryTarget
 from harness.ingest_tier import IngestTier, list_uploads
-from harness.policy import add_hold, list_holds, rebuild_from_archive, remove_upload
+from harness.policy import (
+    add_hold, delay_next_manifest, list_holds, rebuild_from_archive, remove_upload)
 from harness.s3_proxy import S3Proxy
 from test_archive_identity import wait_for_archive_check
 from test_catalog import SETTINGS, START_SECONDS, start_tier
@@ -194,6 +195,29 @@ def test_rebuild_keeps_what_followed_a_failed_release(testbed, s3, is_repaired):
     rebuild_from_archive(tier)
     wait_until(lambda: server.run_admin("hold list").returncode == 0, "the rebuild")
     assert list_holds(server) == holds
+
+
+def test_abandoned_release_removes_no_hold_that_was_added_again(testbed, s3):
+    proxy = S3Proxy(s3)
+    entry, other, _ = IngestTier(testbed, make_config(s3).replace(s3.url, proxy.url), 3).servers
+    # More than the 512 that a server releases at a time.
+    trucks = [f"truck-{index}" for index in range(520)]
+
+    def add_holds():
+        return other.run_admin("hold add", "--case", "case", "--truck", *trucks).returncode == 0
+
+    wait_until(add_holds, "the holds")
+    with delay_next_manifest(proxy) as is_delayed:
+        release = testbed.start_haul("hold", "release", *entry.get_admin_arguments(),
+                                     "--case", "case")
+        wait_until(is_delayed.is_set, "the release's manifest")
+        release.kill()
+        wait_until(add_holds, "the holds")
+    # Its manifests follow those of the abandoned release.
+    for index in range(8):
+        wait_until(lambda: entry.run_admin("hold add", "--case", f"later-{index}", "--truck",
+                                           "truck-1").returncode == 0, "a later hold")
+    assert sum(hold["case"] == "case" for hold in list_holds(other)) == len(trucks)
 
 
 def test_hold_that_races_with_erase_protects_all_that_it_counts(testbed):

@@ -12,7 +12,8 @@ from harness.export_checks import (
     check_downloads, check_target, export_files, make_config, write_files)
 from harness.export_targets import PREFIX, DirectoryTarget, WebhookReceiver
 from harness.ingest_tier import IngestTier, list_uploads
-from harness.policy import add_hold, rebuild_from_archive, remove_upload, set_retention
+from harness.policy import (
+    add_hold, delay_next_manifest, rebuild_from_archive, remove_upload, set_retention)
 from harness.s3_proxy import S3Proxy
 
 RULES = """
@@ -140,6 +141,24 @@ def test_rules_and_their_end_survive_a_rebuild(testbed):
     assert set_retention(server, "", "--yes").returncode == 0
     rebuild_from_archive(tier)
     assert show_rules(server) == [] and list_names(server) == []
+
+
+def test_abandoned_change_yields_to_a_later_one(testbed, s3):
+    proxy = S3Proxy(s3)
+    entry, other, _ = IngestTier(testbed, make_config(s3).replace(s3.url, proxy.url), 3).servers
+    assert set_retention(other, '[[rule]]\npattern = "*"\nmax_age = "9d"', "--yes").returncode == 0
+    path = testbed.make_path("abandoned.toml")
+    path.write_text(RULES)
+    with delay_next_manifest(proxy) as is_delayed:
+        change = testbed.start_haul("retention", "set", *entry.get_admin_arguments(), path, *APPLY)
+        wait_until(is_delayed.is_set, "the change's manifest")
+        change.kill()
+        time.sleep(2)  # Changes are dated to the second.
+        assert set_retention(other, "", "--yes").returncode == 0
+    # Its manifests follow those of the abandoned change.
+    for case_id in "first", "second":
+        add_hold(entry, case_id)
+    assert show_rules(other) == []
 
 
 def test_bad_file_names_its_line_and_changes_nothing(testbed):

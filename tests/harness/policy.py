@@ -1,11 +1,15 @@
 """Runs `haul hold` and `haul retention`."""
 
+import contextlib
 import json
 import shutil
 import subprocess
+import threading
+from collections.abc import Iterator
 
 from harness.ingest_tier import IngestTier
 from harness.processes import Event
+from harness.s3_proxy import S3Proxy
 from harness.testbed import DEFAULT_TRUCK, Server
 
 
@@ -39,3 +43,20 @@ def rebuild_from_archive(tier: IngestTier) -> None:
     for server in tier.servers:
         shutil.rmtree(server.data_directory)
     tier.start()
+
+
+@contextlib.contextmanager
+def delay_next_manifest(proxy: S3Proxy) -> Iterator[threading.Event]:
+    """Withholds the reply to one manifest until the exit. The event is set once it has arrived."""
+    is_delayed, may_reply = threading.Event(), threading.Event()
+
+    def delay_reply(method: str, path: str) -> None:
+        if method == "PUT" and "/index/" in path and not is_delayed.is_set():
+            is_delayed.set()
+            may_reply.wait()
+
+    proxy.before_response = delay_reply
+    try:
+        yield is_delayed
+    finally:
+        may_reply.set()

@@ -9,6 +9,8 @@
 namespace haul::catalog {
 namespace {
 
+constexpr std::size_t kTimeSize = sizeof(std::uint64_t);
+
 struct StoredRule {
   std::string pattern;
   std::uint64_t max_age_ms = 0;
@@ -65,17 +67,23 @@ std::optional<std::size_t> RetentionRules::find_rule(const CatalogEntry& entry) 
   return static_cast<std::size_t>(rule - rules.begin());
 }
 
+// It starts with its time, since the greater content wins among equal revisions. Thus a change
+// outranks an earlier one that its client has abandoned, and that has yet to reach the replicas.
 std::string encode_retention_rules(const RetentionRules& rules) {
-  if (rules.rules.empty()) return {};
+  Buffer time(kTimeSize);
+  store_big_endian(time.data(), static_cast<std::uint64_t>(rules.unix_seconds));
+  std::string content(to_string_view(time));
+  if (rules.rules.empty()) return content;
   StoredRules stored{.operator_name = rules.operator_name, .unix_seconds = rules.unix_seconds};
   for (const auto& [pattern, max_age] : rules.rules) {
     stored.rules.push_back({pattern.get_text(), static_cast<std::uint64_t>(max_age.count())});
   }
-  return std::string(to_string_view(encode_tagged(stored)));
+  return content + std::string(to_string_view(encode_tagged(stored)));
 }
 
 Expected<RetentionRules> decode_retention_rules(const std::string& content) {
-  const std::optional<StoredRules> stored = decode_tagged<StoredRules>(to_bytes(content));
+  const std::optional<StoredRules> stored =
+      decode_tagged<StoredRules>(to_bytes(content).subspan(std::min(content.size(), kTimeSize)));
   if (!stored) return make_error(ErrorCause::kDamaged, "the stored retention rules are malformed");
   RetentionRules rules{.operator_name = stored->operator_name,
                        .unix_seconds = stored->unix_seconds};

@@ -10,6 +10,7 @@ namespace {
 
 using catalog::Hold;
 using Holds = std::vector<Hold>;
+using HoldRecords = std::vector<HoldRecord>;
 
 // Longer than the first replica's takeover, and shorter than a client's timeout.
 constexpr Duration kDecisionTimeout = 10s;
@@ -172,26 +173,28 @@ class HoldAddition : public std::enable_shared_from_this<HoldAddition> {
   TimePoint expiry_time_;
 };
 
-void read_settled_holds(Context& context, PolicyWrites selection, Callback<Holds> callback) {
+void read_settled_holds(Context& context, PolicyWrites selection, Callback<HoldRecords> callback) {
   context.post_event([&context, selection, callback = std::move(callback)] {
     complete_policy_writes(context, selection, [&context, callback](const Expected<>& result) {
-      result ? read_holds(context, {}, callback) : callback(make_unexpected(result.error()));
+      result ? read_hold_records(context, {}, callback) : callback(make_unexpected(result.error()));
     });
   });
 }
 
-// From `first_index` on, a bounded number at a time.
-void write_releases(Context& context, const std::shared_ptr<Holds>& holds, std::size_t first_index,
-                    const Callback<Holds>& callback) {
-  if (first_index == holds->size()) return callback(std::move(*holds));
+// From `first_index` on, a bounded number at a time. They are not read again, so a release that
+// outlasts its client removes no hold that was added again meanwhile.
+void write_releases(Context& context, const std::shared_ptr<HoldRecords>& holds,
+                    std::size_t first_index, const Callback<Holds>& callback) {
+  if (first_index == holds->size()) return callback(extract_holds(std::move(*holds)));
   const std::size_t count = std::min(holds->size() - first_index, kMaxConcurrentPolicyWriteCount);
   const auto result = std::make_shared<Expected<>>();
   const auto release_hold = [&](std::size_t index, const std::function<void()>& finish_step) {
-    write_policy_record(context, make_hold_key((*holds)[first_index + index]), "",
-                        [result, finish_step](const Expected<std::uint64_t>& revision) {
-                          if (!revision) *result = make_unexpected(revision.error());
-                          finish_step();
-                        });
+    const HoldRecord& record = (*holds)[first_index + index];
+    replace_policy_record(context, make_hold_key(record.hold), record.state, "",
+                          [result, finish_step](const Expected<std::uint64_t>& revision) {
+                            if (!revision) *result = make_unexpected(revision.error());
+                            finish_step();
+                          });
   };
   Join::run_steps(context, count, release_hold, [=, &context] {
     if (!*result) return callback(make_unexpected(result->error()));
@@ -208,19 +211,22 @@ void QuorumPolicy::add_hold(Hold hold, Callback<catalog::HoldResult> callback) {
 }
 
 void QuorumPolicy::list_holds(Callback<Holds> callback) {
-  read_settled_holds(context_, PolicyWrites::kHolds, std::move(callback));
+  read_settled_holds(context_, PolicyWrites::kHolds,
+                     [callback = std::move(callback)](Expected<HoldRecords> records) {
+                       callback(std::move(records).map(extract_holds));
+                     });
 }
 
 // It completes no failed release first, so that the repetition of one succeeds.
 void QuorumPolicy::release_holds(std::string case_id, Callback<Holds> callback) {
   const auto release_case = [this, case_id = std::move(case_id),
-                             callback = std::move(callback)](Expected<Holds> holds) {
+                             callback = std::move(callback)](Expected<HoldRecords> holds) {
     if (!holds) return callback(make_unexpected(holds.error()));
-    std::erase_if(*holds, [&](const Hold& hold) { return hold.case_id != case_id; });
+    std::erase_if(*holds, [&](const HoldRecord& record) { return record.hold.case_id != case_id; });
     if (holds->empty()) {
       return callback(make_error(ErrorCause::kNotFound, "case {:?} has no hold", case_id));
     }
-    write_releases(context_, std::make_shared<Holds>(std::move(*holds)), 0, callback);
+    write_releases(context_, std::make_shared<HoldRecords>(std::move(*holds)), 0, callback);
   };
   read_settled_holds(context_, PolicyWrites::kHoldAdditions, release_case);
 }

@@ -91,29 +91,43 @@ VersionKey make_retention_key() {
   return storage::make_reservation_key(storage::kPolicyTruck, "retention");
 }
 
-void read_holds(Context& context, const std::optional<std::string>& truck,
-                Callback<std::vector<Hold>> callback) {
-  const auto holds = std::make_shared<std::vector<std::optional<Hold>>>();
-  const auto decode_holds = [holds](const VersionPage& page) {
-    for (const ListedVersion& version : page.versions) {
-      const std::string& content = version.committed.state.policy.content;
-      if (!content.empty()) holds->push_back(decode_tagged<Hold>(to_bytes(content)));
+void read_hold_records(Context& context, const std::optional<std::string>& truck,
+                       Callback<std::vector<HoldRecord>> callback) {
+  const auto records = std::make_shared<Expected<std::vector<HoldRecord>>>();
+  const auto decode_holds = [records](VersionPage& page) {
+    for (ListedVersion& version : page.versions) {
+      UploadState& state = version.committed.state;
+      if (state.policy.content.empty() || !*records) continue;
+      if (std::optional<Hold> hold = decode_tagged<Hold>(to_bytes(state.policy.content))) {
+        (*records)->push_back({std::move(*hold), std::move(state)});
+      } else {
+        *records = make_error(ErrorCause::kDamaged, "a stored hold is malformed");
+      }
     }
   };
   visit_checked_pages(
       context, {.truck = storage::kPolicyTruck, .name_prefix = make_hold_prefix(truck)}, {},
       [](const VersionKey&, const UploadState&) { return SyncGoal::kState; }, decode_holds,
-      [holds, callback = std::move(callback)](const Expected<>& result) {
+      [records, callback = std::move(callback)](const Expected<>& result) {
         if (!result)
           return callback(make_unexpected(describe_read_failure("holds", result.error())));
-        std::vector<Hold> decoded;
-        for (std::optional<Hold>& hold : *holds) {
-          if (!hold)
-            return callback(make_error(ErrorCause::kDamaged, "a stored hold is malformed"));
-          decoded.push_back(std::move(*hold));
-        }
-        callback(std::move(decoded));
+        callback(std::move(*records));
       });
+}
+
+std::vector<Hold> extract_holds(std::vector<HoldRecord> records) {
+  std::vector<Hold> holds;
+  holds.reserve(records.size());
+  for (HoldRecord& record : records) holds.push_back(std::move(record.hold));
+  return holds;
+}
+
+void read_holds(Context& context, const std::optional<std::string>& truck,
+                Callback<std::vector<Hold>> callback) {
+  read_hold_records(context, truck,
+                    [callback = std::move(callback)](Expected<std::vector<HoldRecord>> records) {
+                      callback(std::move(records).map(extract_holds));
+                    });
 }
 
 void read_retention_rules(Context& context, Callback<catalog::RetentionRules> callback) {
@@ -163,12 +177,13 @@ void complete_policy_writes(Context& context, PolicyWrites selection, const Call
 // The manifest of a failed write may be in the archive alone, until a rebuild reads it. Its
 // revision is reserved by then, so every later write outranks it, and the replicas have its
 // proposal, so a read can complete it. See models/policy_write.m.
-void write_policy_record(Context& context, const VersionKey& key, std::string content,
-                         Callback<std::uint64_t> callback) {
-  const auto propose_content = [&context, key, content = std::move(content),
-                                callback](Expected<UploadState> state) {
+void replace_policy_record(Context& context, const VersionKey& key, UploadState old_state,
+                           std::string content, Callback<std::uint64_t> callback) {
+  const std::uint64_t revision = ++old_state.policy.reserved_revision;
+  const auto propose_content = [&context, key, revision, content = std::move(content),
+                                callback = std::move(callback)](Expected<UploadState> state) {
     if (!state) return callback(make_unexpected(state.error()));
-    state->policy.revision = state->policy.reserved_revision;
+    state->policy.revision = revision;
     state->policy.content = content;
     commit_state(context, storage::make_reservation_key(key.truck, kProposalPrefix + key.name),
                  {.policy = state->policy},
@@ -179,14 +194,19 @@ void write_policy_record(Context& context, const VersionKey& key, std::string co
                    });
                  });
   };
-  read_checked_versions(context, {key},
-                        [&context, key, propose_content, callback = std::move(callback)](
-                            Expected<std::vector<ListedVersion>> records) {
-                          if (!records) return callback(make_unexpected(records.error()));
-                          UploadState& state = records->front().committed.state;
-                          ++state.policy.reserved_revision;
-                          write_everywhere(context, key, state, propose_content);
-                        });
+  write_everywhere(context, key, old_state, propose_content);
+}
+
+void write_policy_record(Context& context, const VersionKey& key, std::string content,
+                         Callback<std::uint64_t> callback) {
+  read_checked_versions(
+      context, {key},
+      [&context, key, content = std::move(content),
+       callback = std::move(callback)](Expected<std::vector<ListedVersion>> records) {
+        if (!records) return callback(make_unexpected(records.error()));
+        replace_policy_record(context, key, std::move(records->front().committed.state), content,
+                              callback);
+      });
 }
 
 }  // namespace haul::cluster

@@ -9,6 +9,13 @@ namespace haul::cluster {
 
 inline constexpr std::size_t kMaxConcurrentPolicyWriteCount = 512;
 
+struct HoldRecord {
+  catalog::Hold hold;
+  UploadState state;
+};
+
+std::vector<catalog::Hold> extract_holds(std::vector<HoldRecord> records);
+
 // Holds with the same case and scope share it.
 VersionKey make_hold_key(const catalog::Hold& hold);
 VersionKey make_retention_key();
@@ -16,6 +23,9 @@ VersionKey make_retention_key();
 // Without `truck`, of all trucks. Each includes every change that succeeded before the call.
 void read_holds(Context& context, const std::optional<std::string>& truck,
                 Callback<std::vector<catalog::Hold>> callback);
+// The records that are not released, for a later change.
+void read_hold_records(Context& context, const std::optional<std::string>& truck,
+                       Callback<std::vector<HoldRecord>> callback);
 void read_retention_rules(Context& context, Callback<catalog::RetentionRules> callback);
 
 // Completes the changes that the archive may have although they failed, so that no later rebuild
@@ -26,5 +36,8 @@ void complete_policy_writes(Context& context, PolicyWrites selection, const Call
 // Returns the new revision.
 void write_policy_record(Context& context, const VersionKey& key, std::string content,
                          Callback<std::uint64_t> callback);
+// The same after `old_state` was read. It outranks no change that has started since that read.
+void replace_policy_record(Context& context, const VersionKey& key, UploadState old_state,
+                           std::string content, Callback<std::uint64_t> callback);
 
 }  // namespace haul::cluster
