@@ -413,9 +413,18 @@ class RequestedLogTest : public RemoteControlTest {
     start_agent();
     run_agent(1min);
   }
-  void truncate_requested_log(bool makes_copy) {
+  // The dates of files are real. The request's virtual age must exceed the real age of a later
+  // file however slow the host is, or the agent would take the difference for a clock step.
+  void upload_requested_prefix(std::uint64_t size) {
     send_requests({{1, "engine.log"}});
-    run_until_committed(100'000);
+    run_until_committed(size);
+    agent_->set_paused(true);
+    run_agent(2min);
+    agent_->set_paused(false);
+    run_agent(500ms);
+  }
+  void truncate_requested_log(bool makes_copy) {
+    upload_requested_prefix(100'000);
     if (makes_copy) spool_.write_file("engine.log.1", content_);
     std::filesystem::resize_file(spool_.directory / "engine.log", 0);
     writer_ << "line" << std::flush;
@@ -462,8 +471,7 @@ TEST_F(RequestedLogTest, RequestOmitsTheLogThatStartsAfterATruncation) {
 
 TEST_F(RequestedLogTest, LogAfterATruncationMatchesOnlyALaterRequestAcrossARestart) {
   start_log(LinkPolicy::kUnmeteredOnly);
-  send_requests({{1, "engine.log"}});
-  run_until_committed(2'000'000);
+  upload_requested_prefix(2'000'000);
   spool_.write_file("engine.log.1", content_);
   spool_.write_file("engine.log", "line");
   run_agent(2s);
@@ -505,8 +513,7 @@ TEST_F(RequestedLogTest, UncapturedLogThatIsTruncatedWithoutACopyCountsAsUnsaved
 
 TEST_F(RequestedLogTest, UncapturedLogThatRegrowsWhileTheAgentIsStoppedCountsAsUnsaved) {
   start_log(LinkPolicy::kUnmeteredOnly, /*captures=*/false);
-  send_requests({{1, "engine.log"}});
-  run_until_committed(2'000'000);
+  upload_requested_prefix(2'000'000);
   stop_agent();
   spool_.write_file("engine.log", generate_content(7'000'000, 2));
   start_agent();
@@ -517,8 +524,7 @@ TEST_F(RequestedLogTest, UncapturedLogThatRegrowsWhileTheAgentIsStoppedCountsAsU
 
 TEST_F(RequestedLogTest, LogWhoseHeaderChangesWhileTheAgentIsStoppedCountsAsSaved) {
   start_log(LinkPolicy::kUnmeteredOnly);
-  send_requests({{1, "engine.log"}});
-  run_until_committed(2'000'000);
+  upload_requested_prefix(2'000'000);
   stop_agent();
   spool_.overwrite_start("engine.log", "header");
   start_agent();
