@@ -1,5 +1,7 @@
 // `hold add` and `retention set` against a deletion: the schedules of models/decision.m against the
 // production code. The fixture's PolicyChecker reports any deletion of a held version.
+#include <gtest/gtest-spi.h>
+
 #include "tools/simulation/testing/cluster_fixture.h"
 
 namespace haul::simulation {
@@ -136,6 +138,58 @@ TEST_F(DelayedDeleteScheduleTest, HoldReportsAVersionWhoseObjectIsAlreadyDeleted
   EXPECT_EQ(result.value().version_count, 0U);
   EXPECT_EQ(result.value().deleted_keys.size() + result.value().earlier_removal_count, 1U);
   ASSERT_TRUE(cluster_.start_server(first_));
+}
+
+// Expected failures: journal/bugs/delayed_tombstone_ignores_hold_after_restore.md. No manifest has
+// the intent, and one request of its executor takes effect after the restore and `hold add`.
+class UnarchivedIntentScheduleTest : public HoldScheduleTest {
+ protected:
+  using HoldScheduleTest::HoldScheduleTest;
+
+  void SetUp() override { ASSERT_TRUE(wait_until_healthy()); }
+
+  void delay_request_beyond_hold() {
+    const SimulatedCluster::Backup backup = cluster_.back_up_all_disks();
+    cluster_.get_operator().remove_files(cluster_.get_server(first_), {make_filter(file_x_)});
+    ASSERT_TRUE(cluster_.run_until(30s, [&] { return archive_.get_held_request_count() > 0; }));
+    archive_.get_conditions() = {};
+    cluster_.restore_all_disks(backup, /*uses_old_hosts=*/true);
+    ASSERT_EQ(add_hold().value().version_count, 1U);
+    expect_latest(first_, file_x_);
+    archive_.release_requests();
+  }
+
+  SimulatedArchive& archive_ = cluster_.get_archive();
+};
+
+TEST_F(UnarchivedIntentScheduleTest, HeldVersionSurvivesTheManifestOfItsTombstone) {
+  archive_.get_conditions().refused_key_part = "truck-0/clip";
+  ASSERT_TRUE(upload_file(file_x_) && cluster_.run_for(5s));
+  archive_.get_conditions().holds_manifest_writes = true;
+  delay_request_beyond_hold();
+  // Their start reads the manifest.
+  for (const std::size_t index : {first_, second_, third_, fourth_})
+    restart_server(index, CrashKind::kPowerLoss);
+  cluster_.run_for(1min);
+  const bool is_deleted = get_latest(first_) == Outcome::kNotFound;
+  EXPECT_NONFATAL_FAILURE(EXPECT_FALSE(is_deleted), "is_deleted");
+}
+
+// With locks, the first DELETE is that of the object.
+class FullArchiveScheduleTest : public UnarchivedIntentScheduleTest {
+ protected:
+  FullArchiveScheduleTest() : UnarchivedIntentScheduleTest(/*has_locks=*/true) {}
+
+  void TearDown() override {
+    const std::vector<std::string>& violations = cluster_.get_world().get_violations();
+    EXPECT_NONFATAL_FAILURE(EXPECT_THAT(violations, IsEmpty()), "which is held for case");
+  }
+};
+
+TEST_F(FullArchiveScheduleTest, HeldVersionSurvivesTheDeleteOfItsObject) {
+  ASSERT_TRUE(upload_file(file_x_) && wait_for_eviction());
+  archive_.get_conditions() = {.is_full = true, .holds_deletes = true};
+  delay_request_beyond_hold();
 }
 
 TEST_F(HoldScheduleTest, HoldCancelsARemovalThatWaitsForTheArchive) {

@@ -165,7 +165,9 @@ class SimulatedArchive::Client final : public exporter::Target {
   }
 
   [[nodiscard]] bool is_write_held(const std::string& key) const {
-    return archive_.conditions_.holds_writes && is_data_key(key);
+    const ArchiveConditions& conditions = archive_.conditions_;
+    return (conditions.holds_writes && is_data_key(key)) ||
+           (conditions.holds_manifest_writes && key.starts_with(".haul/index/"));
   }
 
   // `operation` may run after this client's destruction.
@@ -216,7 +218,7 @@ std::unique_ptr<exporter::Target> SimulatedArchive::create_target(std::uint64_t 
 
 void SimulatedArchive::release_requests() {
   conditions_.holds_writes = conditions_.holds_deletes = conditions_.holds_head_replies =
-      conditions_.holds_delete_replies = false;
+      conditions_.holds_delete_replies = conditions_.holds_manifest_writes = false;
   for (const auto& request : std::exchange(held_requests_, {})) request();
 }
 
@@ -285,6 +287,7 @@ void SimulatedArchive::end_object(const std::string& key, bool is_damaged) {
 }
 
 Expected<Buffer> SimulatedArchive::receive_payload(const exporter::Payload& payload) {
+  if (conditions_.is_full) return make_error(ErrorCause::kNoSpace, "the archive is full");
   Buffer content;
   for (const SharedBytes& chunk : payload.chunks) {
     content.insert(content.end(), chunk.view.begin(), chunk.view.end());

@@ -28,11 +28,13 @@ struct ArchiveConditions {
   double timeout_probability = 0;     // The request fails, and takes effect up to 10 s later.
   double corruption_probability = 0;  // Of written bytes, in transit.
   std::string refused_key_part;       // Requests for keys that contain it are denied.
+  bool is_full = false;               // It refuses each PUT.
   // These hold requests for file content, or their replies, until release_requests().
   bool holds_writes = false;
   bool holds_deletes = false;
   bool holds_delete_replies = false;
   bool holds_head_replies = false;
+  bool holds_manifest_writes = false;
 };
 
 struct ArchivedObject {
