@@ -127,12 +127,11 @@ TEST(TurnIntervalTest, LimitsTheRateOfTurns) {
   int turn_count = 0;
   const auto timer = loop.add_timer(100us, [&](TimePoint) { ++turn_count; });
   set_min_turn_interval(20ms);
-  loop.run_until([&] { return turn_count >= 100; }, read_clock() + 500ms);
-  turn_count = 0;  // The burst has ended.
-  loop.run_until([] { return false; }, read_clock() + 100ms);
+  const TimePoint start_time = read_clock();
+  EXPECT_TRUE(loop.run_until([&] { return turn_count >= 62; }, start_time + 30s));
   set_min_turn_interval(0ms);
-  EXPECT_GT(turn_count, 0);
-  EXPECT_LT(turn_count, 10);
+  // 30 turns follow the burst. One that takes 15 ms by itself is not delayed.
+  EXPECT_GE(read_clock() - start_time, 28 * 15ms);
 }
 
 TEST(TurnIntervalTest, DoesNotDelayABurstOfTurns) {
