@@ -46,8 +46,6 @@ RemoteControl::RemoteControl(SpoolContext& context, const AgentEnvironment& envi
       truck_name_(context.store.get_state().documents.truck_name),
       trial_(context.store.get_state().documents.settings,
              [this](const control::RemoteSettings& settings) {
-               was_over_quota_ = find_connected_channel() != nullptr &&
-                                 channel_->get_cost() == control::LinkCost::kOverQuota;
                // Nothing may prevent the return to confirmed settings.
                const bool may_restart =
                    context_.store.is_writable() || !trial_.has_state(State::kOnTrial);
@@ -139,10 +137,10 @@ void RemoteControl::update_links() {
       costs[interface.id] =
           settings.is_metered ? control::LinkCost::kMetered : control::LinkCost::kUnmetered;
     } else if (settings.monthly_quota > 0U &&
-               (trial_.has_state(State::kOnTrial)
-                    ? was_over_quota_
-                    : std::ranges::count(reported_links, link) == 0) &&
+               (trial_.has_state(State::kOnTrial) ||
+                std::ranges::count(reported_links, link) == 0) &&
                has_allowance(link)) {
+      // This also confirms a quota below the month's usage, since later orders arrive the same way.
       costs[interface.id] = control::LinkCost::kOverQuota;
     }
   }

@@ -87,7 +87,6 @@ class RemoteControl final : public Task {
   TimePoint reservation_time_;           // Of the next one.
   TimePoint activity_time_;
   bool has_all_documents_ = false;  // That the server had when this connection began.
-  bool was_over_quota_ = false;     // The connection before the last change of the settings.
   TimePoint start_time_ = context_.now;
   bool was_uploading_ = false;
   // The updates, one per second, at which only an upload connection has worked.

@@ -189,7 +189,11 @@ void SettingsTrial::roll_back(TimePoint now) {
   const std::vector<SettingsSlot*> slots = list_slots(State::kOnTrial);
   for (SettingsSlot* slot : slots) {
     slot->state = slots.size() == 1 ? State::kRolledBack : State::kPending;
-    slot->error = fmt::format("no server was reachable within {} s", kTrialTimeout / 1s);
+    slot->error = fmt::format("no server was reachable within {} s{}", kTrialTimeout / 1s,
+                              slot->kind == DocumentKind::kCertificate
+                                  ? ""
+                                  : "; check servers, interfaces and network, and that no needed "
+                                    "link has monthly_quota = 0");
     ++slot->rollback_count;
     spdlog::error("rolling back the {}: {}", describe_latest(*slot), slot->error);
   }
