@@ -127,8 +127,12 @@ def test_refuses_bad_input_and_keeps_the_file(testbed):
     outside = testbed.make_path("outside")
     outside.mkdir()
     (agent.spool / "linked").symlink_to(outside)
-    for name in ("../a", "/a", "a//b", "private/a", "", ".haul-captures/a", "n" * 256):
-        assert call_agent(agent, "submit", path, "--name", name).returncode == 2, name
+    for name, cause in (("../a", 'contains ".."'), ("/a", "absolute"), ("a//b", "empty component"),
+                        (os.path.relpath(path, agent.spool), 'contains ".."'), ("", "is empty"),
+                        ("private/a", "ignores"), (".haul-captures/a", "own prefix"),
+                        ("n" * 256, "over 255 bytes")):
+        result = call_agent(agent, "submit", path, "--name", name)
+        assert result.returncode == 2 and cause in result.stderr, name
     for argument in ("--label=a", "--label=a=\n", f"--label=a={'v' * 257}", "--priority=10",
                      "--timeout=1s"):
         assert call_agent(agent, "submit", path, argument).returncode == 2, argument

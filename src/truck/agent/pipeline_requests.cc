@@ -14,15 +14,23 @@ constexpr std::string_view kReservedPrefix = ".haul-";
 
 Expected<> validate_submitted_path(const std::string& path) {
   HAUL_TRY(upload::validate_upload_name(path));
-  for (const std::string& component : std::vector<std::string>(absl::StrSplit(path, '/'))) {
-    if (!component.empty() && component != "." && component != ".." &&
-        component.size() <= NAME_MAX && path.size() < PATH_MAX &&
-        component.find('\0') == std::string::npos && !component.starts_with(kReservedPrefix))
-      continue;
+  const auto refuse = [&](const std::string& cause) {
     return make_error(
         ErrorCause::kInvalidArgument,
-        R"(the name {:?} must be a relative path whose components have 1 to {} bytes, are not "." or "..", and do not start with {:?})",
-        path, NAME_MAX, kReservedPrefix);
+        R"(the name {:?} {}; expected a path inside the spool, such as "trips/a.bin")", path,
+        cause);
+  };
+  if (path.starts_with('/')) return refuse("is absolute");
+  if (path.find('\0') != std::string::npos) return refuse("contains a null byte");
+  if (path.size() >= PATH_MAX) return refuse(fmt::format("has over {} bytes", PATH_MAX - 1));
+  for (const std::string& component : std::vector<std::string>(absl::StrSplit(path, '/'))) {
+    if (component.empty()) return refuse("has an empty component");
+    if (component == "." || component == "..")
+      return refuse(fmt::format("contains {:?}", component));
+    if (component.size() > NAME_MAX)
+      return refuse(fmt::format("has a component of over {} bytes", NAME_MAX));
+    if (component.starts_with(kReservedPrefix))
+      return refuse(fmt::format("uses the agent's own prefix {:?}", kReservedPrefix));
   }
   return {};
 }

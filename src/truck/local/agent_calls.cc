@@ -50,6 +50,8 @@ Expected<> attempt_submission(const std::filesystem::path& state_directory,
       send_request(state_directory, control::PathQuery{submission.path});
   HAUL_TRY(reply);
   is_name_taken = reply->error_cause == ErrorCause::kUnavailable;
+  // An invalid name may lead out of the spool, to the source itself.
+  if (!is_name_taken) HAUL_TRY(check_reply(*reply));
   std::error_code error;
   if (std::filesystem::equivalent(
           source_path, std::filesystem::path(reply->spool_directory) / submission.path, error)) {
