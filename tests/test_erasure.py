@@ -158,6 +158,25 @@ def test_fails_until_the_archive_has_deleted_the_objects(testbed):
     assert not stub.list_keys()
 
 
+@pytest.mark.parametrize("failing_method", [None, "DELETE"])
+def test_remove_during_an_archive_outage_says_what_became_of_the_file(testbed, failing_method):
+    stub = S3Stub(testbed)
+    tier = IngestTier(testbed, make_config(stub))
+    server = tier.servers[0]
+    tier.send_files(list(write_files(testbed, {"clip": 10})))
+    tier.wait_for_metric("exported_uploads", 1)
+    [upload] = list_uploads(server)
+    stub.intercept_request = lambda request: (
+        make_error(503, "ServiceUnavailable") if failing_method in (None, request.method) else None)
+    for _ in range(2):
+        result = server.run_admin("remove", "--truck=truck-1", "--sha256", upload["sha256"], "clip")
+        assert result.returncode == 75 and "upload 'clip'" in result.stderr
+        assert "keep trying" in result.stderr and "ServiceUnavailable" in result.stderr
+        assert ("stays listed" in result.stderr) == bool(list_names(server))
+    stub.intercept_request = lambda request: None
+    wait_until(lambda: not stub.list_keys() and not list_names(server), "the deletion", 120)
+
+
 def test_failures_of_exported_versions_do_not_stop_the_erasure_of_local_bytes(testbed):
     stub = S3Stub(testbed)
     tier = IngestTier(testbed, make_config(stub))

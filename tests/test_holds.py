@@ -41,9 +41,12 @@ def test_hold_refuses_remove_and_erase_until_its_release(testbed, server_count):
     lines, summary = run_erase(other, "--truck", "truck-1", "--dry-run")
     assert [line.get("cases") for line in lines] == [["Köln/7"], ["Köln/7", "second"], None]
     assert (summary["held_count"], summary["version_count"]) == (2, 1)
-    lines, _ = run_erase(other, "--truck", "truck-1", "--yes", expected_exit_code=1)
-    assert [line["event"] for line in lines] == ["failed", "failed", "erased"]
-    assert "Köln/7" in lines[0]["error"]
+    lines, summary = run_erase(other, "--truck", "truck-1", "--yes", expected_exit_code=1)
+    assert [line["event"] for line in lines] == ["held", "held", "erased"]
+    assert "Köln/7" in lines[0]["error"] and lines[1]["cases"] == ["Köln/7", "second"]
+    assert [summary[f"{name}_count"] for name in ("held", "failure", "version")] == [2, 0, 1]
+    error = other.run_admin("erase", "--truck", "truck-1", "--yes").stderr
+    assert "2 held versions stay until `haul hold release`" in error and "again" not in error
 
     assert [hold["prefix"] for hold in list_holds(other, "--case", "second")] == ["crash-2"]
     assert other.run_admin("hold release", "--case", "Köln/7").returncode == 0

@@ -91,8 +91,11 @@ def test_erases_only_unlocked_versions(testbed, s3, server_count, may_read_locks
         assert counts == [3, 0, 3] and "unknown whether" in text
     locked.check_remaining(held, plain, retained)
 
-    lines, _ = run_erase(locked.server, "--truck", "truck-1", "--yes", expected_exit_code=1)
-    assert [line["event"] for line in lines] == ["failed", "erased", "failed"]
+    lines, summary = run_erase(locked.server, "--truck", "truck-1", "--yes", expected_exit_code=1)
+    refusal = "locked" if may_read_locks else "failed"
+    assert [line["event"] for line in lines] == [refusal, "erased", refusal]
+    assert summary["locked_count" if may_read_locks else "failure_count"] == 2
+    assert "again" not in locked.server.run_admin("erase", "--truck", "truck-1", "--yes").stderr
     result = locked.remove_upload(held)
     assert result.returncode == 1 and held["export_key"] in result.stderr
     locked.check_remaining(held, retained)

@@ -52,7 +52,9 @@ struct FailureRun {
 struct Removal {
   CatalogEntry entry;
   std::optional<Expected<catalog::RemoveResult>> result;  // Empty if it was not attempted.
-  catalog::LockReport locks;                              // Only in a dry run.
+  // Both only in a dry run, or after a refusal.
+  catalog::LockReport locks;
+  std::vector<std::string> case_ids;
 };
 
 using Batch = std::vector<Removal*>;
@@ -90,12 +92,7 @@ class Erasure {
       : client_(client), request_(request), write_(write) {}
 
   Expected<> erase_pages() {
-    // Otherwise the servers name the case in each refusal.
-    if (request_.is_dry_run) {
-      Expected<std::vector<catalog::Hold>> holds = fetch_holds(client_, request_.truck);
-      HAUL_TRY(holds);
-      holds_ = std::move(*holds);
-    }
+    if (request_.is_dry_run) HAUL_TRY(update_holds());
     catalog::ListQuery query{
         .truck = request_.truck, .name_prefix = request_.name_prefix, .includes_hidden = true};
     do {
@@ -105,10 +102,11 @@ class Erasure {
       has_match_ |= !page->entries.empty();
       missing_servers_.insert(page->missing_servers.begin(), page->missing_servers.end());
       std::vector<Removal> removals = select_versions(*page);
-      run_removals(removals);
+      if (!request_.is_dry_run) run_removals(removals);
+      find_obstacles(removals);
       std::string text;
-      for (const auto& [entry, result, locks] : removals) {
-        if (result) text += record_result(entry, *result, locks);
+      for (const Removal& removal : removals) {
+        if (removal.result) text += record_result(removal);
       }
       HAUL_TRY(write_(text));
       query.after = std::move(page->next);
@@ -120,12 +118,30 @@ class Erasure {
                         "each is ready or has left the cluster map, and no handoff is running",
                         fmt::join(missing_servers_, ", "));
     }
-    if (!failure_) return {};
-    return make_error(failure_->cause, "the erasure is incomplete; run it again to continue: {}",
-                      failure_->message);
+    if (failure_) {
+      return make_error(failure_->cause, "the erasure is incomplete; {}: {}",
+                        failure_->is_temporary() ? "run it again to continue"
+                                                 : "a repetition fails too until this is resolved",
+                        failure_->message);
+    }
+    if (request_.is_dry_run || held_count_ + locked_count_ == 0) return {};
+    std::vector<std::string> causes;
+    if (held_count_ > 0)
+      causes.push_back(fmt::format("{} held versions stay until `haul hold release`", held_count_));
+    if (locked_count_ > 0)
+      causes.push_back(
+          fmt::format("{} versions stay until the archive unlocks them", locked_count_));
+    return make_error(ErrorCause::kPermissionDenied, "{}; all others are erased",
+                      fmt::join(causes, ", and "));
   }
 
  private:
+  Expected<> update_holds() {
+    return fetch_holds(client_, request_.truck).map([this](std::vector<catalog::Hold> holds) {
+      holds_ = std::move(holds);
+    });
+  }
+
   [[nodiscard]] bool is_by_age() const { return request_.older_than || request_.saved_before; }
 
   Expected<> update_server_time(std::int64_t unix_seconds) {
@@ -192,15 +208,28 @@ class Erasure {
   }
 
   void run_removals(std::vector<Removal>& removals) {
-    if (request_.is_dry_run) {
-      return pool_.run_jobs(removals.size(), [&](Client& client, std::size_t index) {
-        removals[index].locks = check_locks(client, removals[index].entry);
-        removals[index].result = catalog::RemoveResult{};
-      });
-    }
     const std::vector<Batch> batches = make_batches(removals);
     pool_.run_jobs(batches.size(), [&](Client& client, std::size_t index) {
       remove_batch(client, batches[index]);
+    });
+  }
+
+  // Finds the holds and locks that would keep the versions, or for which they were refused.
+  void find_obstacles(std::vector<Removal>& removals) {
+    std::vector<Removal*> candidates;
+    for (Removal& removal : removals) {
+      if (request_.is_dry_run) removal.result = catalog::RemoveResult{};
+      if (request_.is_dry_run || (removal.result && !*removal.result &&
+                                  removal.result->error().cause == ErrorCause::kPermissionDenied))
+        candidates.push_back(&removal);
+    }
+    // Without the holds, a refusal counts as a failure, and its message names the case.
+    if (!request_.is_dry_run && !candidates.empty() && !update_holds()) holds_.clear();
+    pool_.run_jobs(candidates.size(), [&](Client& client, std::size_t index) {
+      Removal& removal = *candidates[index];
+      if (!removal.entry.is_removed) removal.case_ids = list_holding_cases(holds_, removal.entry);
+      if (request_.is_dry_run || removal.case_ids.empty())
+        removal.locks = check_locks(client, removal.entry);
     });
   }
 
@@ -236,14 +265,12 @@ class Erasure {
   }
 
   // Returns its output.
-  std::string record_result(const CatalogEntry& entry,
-                            const Expected<catalog::RemoveResult>& result,
-                            const catalog::LockReport& locks) {
+  std::string record_result(const Removal& removal) {
+    const auto& [entry, attempt, locks, case_ids] = removal;
+    const Expected<catalog::RemoveResult>& result = attempt.value();
     std::string_view event = request_.is_dry_run ? "selected" : "erased";
     const bool is_lock_unknown = locks.status == LockStatus::kUnknown;
     if (is_lock_unknown) ++unknown_lock_count_;
-    const std::vector<std::string> case_ids =
-        entry.is_removed ? std::vector<std::string>() : list_holding_cases(holds_, entry);
     if (!case_ids.empty()) {
       event = "held";
       ++held_count_;
@@ -279,7 +306,8 @@ class Erasure {
         entry.is_removed ? "removed"
                          : format_byte_count(static_cast<double>(entry.committed_offset)),
         escape_unprintable(key.name));
-    if (!result) text += fmt::format("  {}\n", escape_unprintable(result.error().message));
+    if (event == "failed")
+      text += fmt::format("  {}\n", escape_unprintable(result.error().message));
     for (const std::string& case_id : case_ids) {
       text += fmt::format("  held for case {}\n", escape_unprintable(case_id));
     }
@@ -314,8 +342,11 @@ class Erasure {
     for (const auto& [count, description] :
          {std::pair(failure_count_, "failed"),
           {kept_object_count_, "exported objects are kept by an earlier removal"},
-          {held_count_, "versions would stay, since they are held"},
-          {locked_count_, "versions would stay, since their objects are locked"},
+          {held_count_,
+           request_.is_dry_run ? "versions would stay, since they are held" : "are held"},
+          {locked_count_, request_.is_dry_run
+                              ? "versions would stay, since their objects are locked"
+                              : "are locked"},
           {unknown_lock_count_,
            "versions may be locked: the archive denies reading locks, or does not answer"},
           {undated_count_, "versions have no date, and too little proven age"},
@@ -332,8 +363,8 @@ class Erasure {
   Client& client_;
   const ErasureRequest& request_;
   const OutputWriter& write_;
-  absl::Time server_time_;            // Of the latest page.
-  std::vector<catalog::Hold> holds_;  // Only in a dry run.
+  absl::Time server_time_;  // Of the latest page.
+  std::vector<catalog::Hold> holds_;
   ClientPool pool_{client_, kConnectionCount};
   FailureRun local_failures_;
   FailureRun other_failures_;

@@ -166,7 +166,7 @@ class Deletion : public std::enable_shared_from_this<Deletion> {
                               const Expected<catalog::ObjectDeletion>& deletion) {
     RemovalProposal& proposal = proposals_[index];
     if (!deletion) {
-      proposal.failure = deletion.error();
+      proposal.failure = describe_pending_removal(proposal.key, deletion.error());
       return finish_step();
     }
     if (!deletion->refusal) {
@@ -267,7 +267,12 @@ class Deletion : public std::enable_shared_from_this<Deletion> {
   void purge_version(std::size_t index, const StepCallback& finish_step) {
     const auto store_result = [this, index,
                                finish_step](const Expected<std::vector<std::string>>& kept_keys) {
-      if (!kept_keys) results_[index] = make_unexpected(kept_keys.error());
+      if (!kept_keys) {
+        results_[index] = make_error(
+            kept_keys.error().cause,
+            "{} is removed from the servers, which keep trying to delete it from the archive: {}",
+            storage::describe_upload(proposals_[index].key), kept_keys.error().message);
+      }
       if (results_[index]) results_[index]->kept_keys = *kept_keys;
       finish_step();
     };

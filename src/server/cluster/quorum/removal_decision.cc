@@ -76,7 +76,9 @@ class Decision : public std::enable_shared_from_this<Decision> {
           if (!was_pending && proposals_[index].order.rules_revision == 0) {
             return commit_intent(index, written.error(), finish_step);
           }
-          end_with_error(index, written.error());
+          end_with_error(
+              index, was_pending ? describe_pending_removal(proposals_[index].key, written.error())
+                                 : written.error());
           finish_step();
         });
   }
@@ -86,7 +88,11 @@ class Decision : public std::enable_shared_from_this<Decision> {
     commit_state(
         context_, proposals_[index].key, proposals_[index].state,
         [this, index, failure = std::move(failure), finish_step](const Expected<>& result) {
-          if (!result || failure) end_with_error(index, failure ? *failure : result.error());
+          if (!result) {
+            end_with_error(index, failure ? *failure : result.error());
+          } else if (failure) {
+            end_with_error(index, describe_pending_removal(proposals_[index].key, *failure));
+          }
           finish_step();
         });
   }
@@ -249,6 +255,12 @@ std::optional<Error> find_hold_error(const std::vector<catalog::Hold>& holds, co
   return Error{ErrorCause::kPermissionDenied,
                fmt::format("{} stays, since it is held for case {:?}",
                            storage::describe_upload(key), fmt::join(case_ids, " and case "))};
+}
+
+Error describe_pending_removal(const VersionKey& key, const Error& error) {
+  return {error.cause, fmt::format("the removal of {} is pending: it stays listed but unreadable, "
+                                   "and the servers keep trying: {}",
+                                   storage::describe_upload(key), error.message)};
 }
 
 void decide_removals(Context& context, Proposals proposals,

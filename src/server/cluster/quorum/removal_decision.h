@@ -24,6 +24,9 @@ using Proposals = std::vector<RemovalProposal>;
 std::optional<Error> find_hold_error(const std::vector<catalog::Hold>& holds, const VersionKey& key,
                                      const UploadState& state);
 
+// For a removal that `error` has interrupted after its intent was committed.
+Error describe_pending_removal(const VersionKey& key, const Error& error);
+
 // The keys ascend and have one truck. In the result, each order has its chosen verdict, or none.
 // The caller erases each ballot from Context::running_ballots.
 void decide_removals(Context& context, Proposals proposals,
