@@ -270,6 +270,8 @@ paths:
       parameters:
         - $ref: "#/components/parameters/cursor"
         - {name: truck, in: query, schema: {type: string}, description: Only this one.}
+        - {name: end_cursor, in: query, schema: {type: string}, description: Ends the list where the page of this cursor begins.}
+        - {name: name, in: query, schema: {type: array, maxItems: 2000, items: {type: string}}, description: Only these. Excludes truck and selector.}
         - $ref: "#/components/parameters/selector"
         - name: skip_server
           in: query
@@ -287,6 +289,7 @@ paths:
                   trucks: {type: array, items: {$ref: "#/components/schemas/Truck"}}
                   next_cursor: {type: [string, "null"]}
                   unreachable_servers: {type: array, items: {type: string}}
+                  split_cursors: {type: array, items: {type: string}, description: "On the first page of a long list: later cursors, for reading the ranges between them in parallel."}
                   complete: {type: boolean, description: "False if two of some truck's three replicas are unreachable or skipped, so that trucks may be missing or outdated."}
         default: {$ref: "#/components/responses/Error"}
   /v1/spool:
@@ -804,7 +807,9 @@ components:
         operator: {type: string}
         creation_time: {type: string, format: date-time}
         expiry_time: {type: string, format: date-time}
-        state: {enum: [pending, uploading, done, cancelled, expired]}
+        state:
+          enum: [pending, uploading, done, cancelled, expired]
+          description: "uploading means that matching files are waiting. The truck's blocked_by, unless it is no_unmetered_link, says why none is sent."
         matched_file_count: {type: integer}
         matched_bytes: {type: integer}
         saved_file_count: {type: integer}

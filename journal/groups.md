@@ -46,6 +46,17 @@ What remains is the chain of pages, each of which needs its predecessor's cursor
 The agent derives `blocked_by` from its own status, and the server adds `offline`. Only the lasting causes send a report at once: `no_link`, `server` and `file_error` change with each
 attempt, and would spend a metered link's budget.
 
+A paused truck's request still said `uploading`, which in the API only means that matching files wait. Options:
+
+| Option | Result |
+|---|---|
+| A new value of `state` | `request --wait` of 0.2.1, and programs written like it, take any other value for the end |
+| The cause in the request's document | Each change of a cause would be a replicated write for each open request, and `offline` comes from no report |
+| The server joins the reports to each answer | A silent peer would delay every poll by 2 s, while the request itself needs only a majority |
+| **The clients join them** | Chosen. `/v1/trucks` takes up to 2,000 names, so a page of requests costs one more query |
+
+`no_unmetered_link` is left out, since a requested file may use any link.
+
 ## Scale
 
 Every write rewrites the files of the buckets that it touches, so 200 trucks cost as much as 3,000: labelling 120,000 trucks took 0.6 s for each batch of 200, and 65 s in all with batches

@@ -294,6 +294,7 @@ def test_request_that_lost_its_file_has_failed(testbed, browser):
     agent.run_control("pause")
     browser.click_element("#spool button", "Request")
     browser.wait_for_text("#requests", "0 of 1 file saved")
+    browser.wait_for_text("#requests .badge.warning", "blocked: paused")
     (agent.spool / "cam/00").unlink()
     browser.wait_for_text("#requests .badge.critical", "failed")
 

@@ -43,6 +43,7 @@ def test_orders_and_reports_outlive_the_server_that_took_them(testbed):
     [request] = read_objects(tier.servers[0], "request", "--truck", "truck-1", "*.mp4",
                              "--since", "2027-01-08T15:02+01:00")
     assert (request["state"], request["since"]) == ("pending", "2027-01-08T14:02:00Z")
+    assert request.pop("blocked_by") is None  # The command adds it to the API's object.
     text = '[[rule]]\npattern = "*.mp4"\npriority = 3\n'
     assert tier.servers[0].run_admin("fleet configure", write_text(testbed, text)).returncode == 0
     for server in tier.servers:

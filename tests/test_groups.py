@@ -71,6 +71,23 @@ def test_any_server_selects_by_labels_across_pages_and_restarts(testbed):
                                "/dev/null").returncode == 2
 
 
+@pytest.mark.parametrize("is_entry_server_empty", [False, True])
+def test_status_lists_each_truck_once_across_parallel_ranges(testbed, is_entry_server_empty):
+    trucks = generate_healthy_trucks(10_000 if is_entry_server_empty else 28_000)
+    tier = start_fleet(testbed, trucks, 4)
+    server = tier.servers[0]
+    if is_entry_server_empty:
+        tier.kill()
+        (server.data_directory / "trucks").unlink()
+        tier.start()
+    else:
+        assert len(call_api(server, "/v1/trucks")["split_cursors"]) >= 6
+    names = [truck.name for truck in trucks]
+    assert [row["name"] for row in read_json_lines(server, "fleet status")] == names
+    page = call_api(server, "/v1/trucks", {"cursor": names[4], "end_cursor": names[6]})
+    assert ([row["name"] for row in page["trucks"]], page["next_cursor"]) == (names[5:7], None)
+
+
 def test_one_request_reaches_several_trucks(testbed):
     tier = IngestTier(testbed, "", 1)
     server = tier.servers[0]
@@ -153,15 +170,48 @@ def test_status_and_a_waiting_request_say_why_a_truck_is_behind(testbed):
     agent.add_file("clip.mp4", 1000)
     request = testbed.start_haul("request", *server.get_admin_arguments(), "--truck", "truck-1",
                                  "--wait", "clip.mp4")
-    request.wait_for_log("is blocked by: paused")
+    row = wait_until(lambda: [row for row in read_json_lines(server, "fleet requests")
+                              if row["state"] == "uploading"], "the truck's confirmation")[0]
+    assert row["blocked_by"] == "paused"
+    assert " blocked: paused " in server.run_admin("fleet requests").stdout
+    wait_until(lambda: ": blocked: paused, 0 of 1" in request.read_stdout(), "the blocked state")
+    assert "uploading" not in request.read_stdout()
     agent.run_control("resume")
     assert request.wait() == 0
+    assert read_json_lines(server, "fleet requests")[0]["blocked_by"] is None
     wait_for_truck(server, lambda truck: truck["blocked_by"] is None)
     path = agent.add_file("depot.raw", 1000)
     wait_for_truck(server, lambda truck: truck["blocked_by"] == "no_unmetered_link")
     path.unlink()
     agent.add_file("large", 20_000_000)
     wait_for_truck(server, lambda truck: truck["blocked_by"] == "quota")
+
+
+def test_requests_of_many_trucks_name_each_trucks_own_cause(testbed):
+    trucks = generate_healthy_trucks(3000)
+    for truck in trucks[::2]:
+        truck.backlog_bytes = 0
+    server = start_fleet(testbed, trucks, 3).servers[0]
+    expected = {truck.name: "offline" if truck.backlog_bytes else None for truck in trucks}
+    rows = read_json_lines(server, "request", *(f"--truck={name}" for name in expected), "*")
+    for result in (rows, read_json_lines(server, "fleet requests")):
+        assert {row["truck"]: row["blocked_by"] for row in result} == expected
+    for parameters in ([("name", "a"), ("truck", "a")], [("name", index) for index in range(2001)]):
+        call_api(server, "/v1/trucks", parameters, "GET", 400)
+
+
+def test_quota_below_the_months_usage_applies_and_stops_a_running_upload(testbed):
+    tier = IngestTier(testbed, "", 1)
+    server = tier.servers[0]
+    agent = start_agent(tier, "truck-1", QUOTA.format(900) + 'rate_limit = "1MB"\n')
+    path = agent.add_file("large", 200_000_000)
+    wait_until(lambda: agent.run_control()["links"][0]["month_bytes"] > 2_000_000, "the usage")
+    configure_trucks(server, QUOTA.format(1), "--truck", "truck-1")
+    wait_for_document(server, "truck_configuration", "applied")
+    truck = wait_for_truck(server, lambda truck: truck["links"][0]["quota_state"] == "exhausted")
+    assert truck["links"][0]["monthly_quota_bytes"] == 1_000_000
+    wait_until(lambda: agent.run_control()["blocked_by"] == "quota", "the blocked upload")
+    assert path.exists()
 
 
 def test_request_spans_batches_and_a_truck_at_its_limit_stops_no_other(testbed):

@@ -81,6 +81,33 @@ def test_selects_by_time_and_prefix_and_repairs_a_changed_file(route):
     assert {path.name: compute_sha256(path) for path in read_files(directory).values()} == hashes
 
 
+def test_selects_trucks_by_label_and_names_those_without_a_file(route):
+    for truck, name in (("truck-1", "clip"), ("truck-2", "clip"), ("truck-3", "other")):
+        save_text(route, name, truck, truck)
+    for truck in ("truck-2", "truck-3", "new"):
+        route.server.run_admin("fleet label", "--truck", truck, "a=b")
+
+    def run_get(*arguments):
+        directory = route.testbed.make_path("output")
+        result = route.server.run_admin("get", "--output-dir", directory, *arguments)
+        files = directory.exists() and sorted(read_files(directory))
+        return result.returncode, files, result.stderr
+
+    assert run_get("--selector=a=b") == (
+        0, ["truck-2/clip", "truck-3/other"], 'warning: no saved file of "new" matches\n')
+    assert run_get("--truck=truck-1", "--truck=truck-3", "--prefix=c") == (
+        0, ["truck-1/clip"], 'warning: no saved file of "truck-3" matches\n')
+    for arguments, expected_files in ((["--truck=truck-1", "--truck=truk-2"], ["truck-1/clip"]),
+                                      (["--truck=truk-2"], False)):
+        exit_code, files, error = run_get(*arguments)
+        assert (exit_code, files) == (3, expected_files) and 'knows the truck "truk-2"' in error
+    assert run_get("--selector=a=c")[0] == 3
+    for arguments in ([], ["--selector=a"], ["--selector=a=b", "--truck=truck-1"],
+                      ["--selector=a=b", "clip"]):
+        assert run_get(*arguments)[0] == 2, arguments
+    assert route.server.run_admin("get", "--selector=a=b", "clip").returncode == 2
+
+
 def test_follows_no_symbolic_link_and_continues_after_a_failure(route):
     for name in ("linked/file", "replaced", "other"):
         save_text(route, name, name)

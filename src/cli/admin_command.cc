@@ -1,8 +1,11 @@
 // haul get, haul remove, haul list and haul status
+#include <absl/strings/str_join.h>
+
 #include <memory>
 
 #include "admin/client/bulk_download.h"
 #include "admin/client/download.h"
+#include "admin/client/groups.h"
 #include "admin/client/report.h"
 #include "admin/client/retrieval.h"
 #include "base/text.h"
@@ -19,6 +22,7 @@ struct Arguments {
   // Of get, which takes several of each with an output directory.
   std::vector<std::string> trucks;
   std::vector<std::string> operands;
+  std::vector<std::string> selectors;
   std::optional<std::string> output_directory;
   std::string name_prefix;
   std::optional<std::string> since;
@@ -53,14 +57,17 @@ Expected<> run_bulk_get(admin::Client& client, const Arguments& arguments) {
   HAUL_TRY(parse_option("--since", arguments.since, admin::parse_time, download.selection.since));
   HAUL_TRY(parse_option("--until", arguments.until, admin::parse_time, download.selection.until));
   // The operands continue the list of --truck.
-  for (const std::string& truck : arguments.operands) {
-    const auto page = client.list_versions({.truck = truck, .limit = 1});
-    HAUL_TRY(page);
-    if (page->entries.empty() && !page->next) {
-      fmt::print(stderr, "warning: the truck {:?} has no saved file; --prefix selects file names\n",
-                 truck);
-    }
-    download.trucks.push_back(truck);
+  std::ranges::copy(arguments.operands, std::back_inserter(download.trucks));
+  if (arguments.trucks.empty() == arguments.selectors.empty() ||
+      arguments.trucks.empty() != download.trucks.empty())
+    return make_error(
+        ErrorCause::kInvalidArgument,
+        "--output-dir needs either --truck or --selector; --prefix selects file names");
+  if (download.trucks.empty()) {
+    const auto trucks = admin::select_trucks(client, absl::StrJoin(arguments.selectors, ","));
+    HAUL_TRY(trucks);
+    download.trucks = *trucks;
+    download.is_group = true;
   }
   return admin::download_versions(client, download, write_output);
 }
@@ -68,10 +75,11 @@ Expected<> run_bulk_get(admin::Client& client, const Arguments& arguments) {
 Expected<> run_get(admin::Client& client, const Arguments& arguments) {
   if (arguments.output_directory) return run_bulk_get(client, arguments);
   if (arguments.trucks.size() != 1 || arguments.operands.size() != 1 || arguments.since ||
-      arguments.until || !arguments.name_prefix.empty()) {
-    return make_error(ErrorCause::kInvalidArgument,
-                      "get needs one --truck and one FILE_NAME; several trucks, --prefix, --since "
-                      "and --until need --output-dir");
+      arguments.until || !arguments.name_prefix.empty() || !arguments.selectors.empty()) {
+    return make_error(
+        ErrorCause::kInvalidArgument,
+        "get needs one --truck and one FILE_NAME; several trucks, --selector, --prefix, "
+        "--since and --until need --output-dir");
   }
   const auto filter = make_filter(arguments, arguments.trucks.front(), arguments.operands.front());
   HAUL_TRY(filter);
@@ -170,8 +178,11 @@ void add_commands(Command& root) {
   get.add_option("--truck", &arguments->trucks,
                  "The truck that uploaded the file; repeatable with --output-dir")
       .set_value_name("NAME")
-      .disable_splitting()
-      .require();
+      .disable_splitting();
+  get.add_option("--selector", &arguments->selectors,
+                 "With --output-dir, the trucks that have all of these labels")
+      .set_value_name("KEY=VALUE[,...]")
+      .disable_splitting();
   get.add_option("FILE_NAME", &arguments->operands,
                  "The name under which it was saved; by default its latest version");
   get.add_option("--output-dir", &arguments->output_directory,

@@ -88,11 +88,8 @@ Expected<> run_request(Client& client, const Arguments& arguments) {
     trucks->push_back(truck);
   }
   HAUL_TRY(warn_about_unknown_trucks(client, *trucks));
-  if (trucks->empty()) trucks = admin::list_selected_trucks(client, arguments.join_selectors());
+  if (trucks->empty()) trucks = admin::select_trucks(client, arguments.join_selectors());
   HAUL_TRY(trucks);
-  if (trucks->empty())
-    return make_error(ErrorCause::kNotFound, "no truck has the labels {:?}",
-                      arguments.join_selectors());
   admin::QueryParameters parameters = arguments.make_parameters();
   parameters.emplace("pattern", arguments.operands.back());
   return admin::create_requests(

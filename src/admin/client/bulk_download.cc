@@ -1,8 +1,10 @@
 #include "admin/client/bulk_download.h"
 
+#include <fmt/ranges.h>
 #include <sys/stat.h>
 #include <unistd.h>
 
+#include <atomic>
 #include <mutex>
 #include <set>
 #include <utility>
@@ -11,6 +13,7 @@
 #include "admin/client/download.h"
 #include "admin/client/output_directory.h"
 #include "admin/client/output_paths.h"
+#include "admin/client/truck_pages.h"
 #include "base/file.h"
 #include "base/tagged_codec.h"
 #include "base/text.h"
@@ -27,38 +30,92 @@ constexpr std::size_t kConnectionCount = 16;
 constexpr std::size_t kSmallFileConnectionCount = 64;
 constexpr std::uint64_t kSmallFileSize = 4 * kMebibyte;
 constexpr std::size_t kMaxVersionCount = 5'000'000;
+constexpr std::size_t kMaxNamedTruckCount = 20;
 // So many temporary failures in a row mean that the server is down.
 constexpr std::size_t kMaxConsecutiveFailureCount = 2 * kConnectionCount;
 constexpr Duration kTerminalProgressInterval = 200ms;
 constexpr Duration kLogProgressInterval = 10s;
 
-Expected<std::vector<CatalogEntry>> list_entries(Client& client, const BulkDownload& download) {
+struct Selection {
   std::vector<CatalogEntry> entries;
-  std::size_t skipped_count = 0;
-  for (const std::string& truck : std::set(download.trucks.begin(), download.trucks.end())) {
-    ListRequest request = download.selection;
-    request.query.truck = truck;
-    do {
-      Expected<catalog::ListPage> page = client.list_uploads(request);
-      HAUL_TRY(page);
-      skipped_count += std::erase_if(page->entries, [&](const CatalogEntry& entry) {
-        return entry.is_replicated && !entry.is_complete() && !download.allow_partial;
+  std::set<std::string> empty_trucks;  // Without an entry.
+};
+
+// `total_count` is shared by the trucks.
+Expected<std::vector<CatalogEntry>> list_truck_entries(Client& client, ListRequest request,
+                                                       std::atomic<std::size_t>& total_count) {
+  std::vector<CatalogEntry> entries;
+  do {
+    Expected<catalog::ListPage> page = client.list_uploads(request);
+    HAUL_TRY(page);
+    if ((total_count += page->entries.size()) > kMaxVersionCount) {
+      return make_error(ErrorCause::kLimitExceeded,
+                        "more than {} versions match; narrow the selection", kMaxVersionCount);
+    }
+    std::ranges::move(page->entries, std::back_inserter(entries));
+    request.query.after = page->next;
+  } while (request.query.after);
+  return entries;
+}
+
+Expected<Selection> select_entries(Client& client, const BulkDownload& download) {
+  const std::set<std::string> unique_trucks(download.trucks.begin(), download.trucks.end());
+  const std::vector<std::string> trucks(unique_trucks.begin(), unique_trucks.end());
+  std::vector<Expected<std::vector<CatalogEntry>>> lists(trucks.size());
+  std::atomic<std::size_t> total_count = 0;
+  std::atomic<bool> has_failed = false;
+  ClientPool(client, kConnectionCount)
+      .run_jobs(trucks.size(), [&](Client& worker, std::size_t index) {
+        if (has_failed) return;
+        ListRequest request = download.selection;
+        request.query.truck = trucks[index];
+        lists[index] = list_truck_entries(worker, std::move(request), total_count);
+        if (!lists[index]) has_failed = true;
       });
-      std::ranges::move(page->entries, std::back_inserter(entries));
-      request.query.after = page->next;
-      if (entries.size() > kMaxVersionCount) {
-        return make_error(ErrorCause::kLimitExceeded,
-                          "more than {} versions match; narrow the selection", kMaxVersionCount);
-      }
-    } while (request.query.after);
+  Selection selection;
+  std::size_t skipped_count = 0;
+  for (std::size_t index = 0; index < trucks.size(); ++index) {
+    HAUL_TRY(lists[index]);
+    std::vector<CatalogEntry> entries = std::move(*lists[index]);
+    skipped_count += std::erase_if(entries, [&](const CatalogEntry& entry) {
+      return entry.is_replicated && !entry.is_complete() && !download.allow_partial;
+    });
+    if (entries.empty()) selection.empty_trucks.insert(trucks[index]);
+    std::ranges::move(entries, std::back_inserter(selection.entries));
   }
   if (skipped_count > 0) {
     fmt::print(stderr, "skipping {} incomplete versions; --partial writes their committed bytes\n",
                skipped_count);
   }
-  if (!entries.empty()) return entries;
-  return make_error(ErrorCause::kNotFound,
-                    "no saved file matches; `haul request` fetches those that are on a truck");
+  return selection;
+}
+
+std::string format_truck_names(const std::set<std::string>& trucks) {
+  const std::size_t count = std::min(trucks.size(), kMaxNamedTruckCount);
+  const std::string text = fmt::format(
+      "{:?}", fmt::join(trucks.begin(),
+                        std::next(trucks.begin(), static_cast<std::ptrdiff_t>(count)), ", "));
+  return count == trucks.size() ? text : fmt::format("{} and {} more", text, trucks.size() - count);
+}
+
+// A truck is unknown if it has neither a report nor a version. Reports end after 90 days.
+Expected<> check_truck_names(Client& client, std::set<std::string> trucks) {
+  const auto reported_trucks = fetch_blocking_causes(client, trucks);
+  for (auto truck = trucks.begin(); truck != trucks.end();) {
+    bool is_known = reported_trucks && reported_trucks->contains(*truck);
+    if (!is_known) {
+      const auto page = client.list_versions({.truck = *truck, .limit = 1});
+      HAUL_TRY(page);
+      is_known = !page->entries.empty() || page->next;
+    }
+    truck = is_known ? trucks.erase(truck) : std::next(truck);
+  }
+  if (trucks.empty()) return {};
+  HAUL_TRY(reported_trucks);
+  return make_error(
+      ErrorCause::kNotFound,
+      "no server knows the truck {}; check --truck, and select file names with --prefix",
+      format_truck_names(trucks));
 }
 
 class Downloader {
@@ -172,21 +229,33 @@ class Downloader {
 
 Expected<> download_versions(Client& client, const BulkDownload& download,
                              const OutputWriter& write) {
-  const Expected<std::vector<CatalogEntry>> entries = list_entries(client, download);
-  HAUL_TRY(entries);
-  const std::vector<std::string> paths = assign_output_paths(*entries);
+  const Expected<Selection> selection = select_entries(client, download);
+  HAUL_TRY(selection);
+  const auto& entries = selection->entries;
+  Expected<> name_check;
+  if (!download.is_group) name_check = check_truck_names(client, selection->empty_trucks);
+  if (entries.empty()) {
+    HAUL_TRY(name_check);
+    return make_error(ErrorCause::kNotFound,
+                      "no saved file matches; `haul request` fetches those that are on a truck");
+  }
+  if (!selection->empty_trucks.empty())
+    fmt::print(stderr, "warning: no saved file of {} matches\n",
+               format_truck_names(selection->empty_trucks));
+  const std::vector<std::string> paths = assign_output_paths(entries);
   const Expected<OutputDirectory> directory = OutputDirectory::open(download.output_directory);
   HAUL_TRY(directory);
-  Downloader downloader(*directory, *entries);
+  Downloader downloader(*directory, entries);
   const auto large_count = std::ranges::count_if(
-      *entries, [](const CatalogEntry& entry) { return entry.committed_offset > kSmallFileSize; });
+      entries, [](const CatalogEntry& entry) { return entry.committed_offset > kSmallFileSize; });
   // Each large file holds two ranges in memory.
   ClientPool(client, std::cmp_less(large_count, kConnectionCount) ? kSmallFileConnectionCount
                                                                   : kConnectionCount)
       .run_jobs(paths.size(), [&](Client& worker, std::size_t index) {
-        downloader.download_entry(worker, (*entries)[index], paths[index]);
+        downloader.download_entry(worker, entries[index], paths[index]);
       });
-  return downloader.finish(write);
+  HAUL_TRY(downloader.finish(write));
+  return name_check;
 }
 
 }  // namespace haul::admin

@@ -5,7 +5,7 @@
 #include <nlohmann/json.hpp>
 
 #include "admin/client/groups.h"
-#include "admin/client/json_fields.h"
+#include "admin/client/json_values.h"
 #include "admin/client/truck_pages.h"
 #include "base/text.h"
 
@@ -14,66 +14,72 @@ namespace {
 
 constexpr std::string_view kFleetRow = "{:16}  {:20}  {:7}  {:25}  {:25}  {:11}  {}\n";
 
-std::string format_configuration(const Json& documents, const char* kind) {
-  const auto document = documents.find(kind);
-  if (document == documents.end()) return "-";
-  return fmt::format("{} {}", format_field(*document, "version"), format_field(*document, "state"));
+std::string format_configuration(const JsonValue& truck, std::string_view kind) {
+  const JsonValue& document = get_member(get_member(truck, "documents"), kind);
+  if (document.IsNull()) return "-";
+  return format_member(document, "version") + ' ' + format_member(document, "state");
 }
 
-std::string format_link_usage(const Json& link) {
-  std::string text =
-      fmt::format("{} {}", format_field(link, "name"), format_size_field(link, "month_bytes"));
-  if (!link.at("monthly_quota_bytes").is_null())
-    text += " of " + format_size_field(link, "monthly_quota_bytes");
-  if (link.at("previous_month_bytes") > 0)
-    text += fmt::format(" (last month {})", format_size_field(link, "previous_month_bytes"));
+std::string format_link_usage(const JsonValue& link) {
+  std::string text = format_member(link, "name") + ' ' + format_size_member(link, "month_bytes");
+  if (!get_member(link, "monthly_quota_bytes").IsNull())
+    text += " of " + format_size_member(link, "monthly_quota_bytes");
+  if (get_number(get_member(link, "previous_month_bytes")) > 0)
+    text += fmt::format(" (last month {})", format_size_member(link, "previous_month_bytes"));
   return text;
 }
 
 // Indented lines below the truck's row.
-std::string format_problems(const Json& truck) {
+std::string format_problems(const JsonValue& truck) {
   std::string text;
-  if (!truck.at("blocked_by").is_null())
-    text += fmt::format("  blocked by: {}\n", format_field(truck, "blocked_by"));
-  if (!truck.at("labels").empty())
-    text += fmt::format("  labels: {}\n", format_labels_field(truck));
-  if (truck.at("documents").contains("group_configuration"))
+  if (!get_member(truck, "blocked_by").IsNull())
+    text += fmt::format("  blocked by: {}\n", format_member(truck, "blocked_by"));
+  upload::Labels labels;
+  for (const auto& [key, value] : get_object(get_member(truck, "labels")))
+    labels.push_back({get_text(key), get_text(value)});
+  if (!labels.empty())
+    text += fmt::format("  labels: {}\n", escape_unprintable(upload::format_labels(labels)));
+  const JsonValue& documents = get_member(truck, "documents");
+  if (!get_member(documents, "group_configuration").IsNull())
     text += fmt::format("  group configuration: {}\n",
-                        format_configuration(truck.at("documents"), "group_configuration"));
-  if (!truck.value("ordered", true) && !truck.at("agent_version").is_null())
+                        format_configuration(truck, "group_configuration"));
+  if (get_member(truck, "ordered").IsFalse() && !get_member(truck, "agent_version").IsNull())
     text += "  unordered report: the agent has no session number\n";
-  for (const Json& link : truck.at("links")) {
-    if (link.at("quota_state") != "reserve" && link.at("quota_state") != "exhausted") continue;
-    text += fmt::format("  quota of {}: {}\n", format_field(link, "name"),
-                        format_field(link, "quota_state"));
+  for (const JsonValue& link : get_array(get_member(truck, "links"))) {
+    const std::string state = get_text(get_member(link, "quota_state"));
+    if (state == "reserve" || state == "exhausted")
+      text += fmt::format("  quota of {}: {}\n", format_member(link, "name"), state);
   }
-  for (const auto& item : truck.at("documents").items()) {
-    if (item.value().at("error").is_null()) continue;
-    text += fmt::format("  {} {}: {}\n", escape_unprintable(item.key()),
-                        format_field(item.value(), "state"), format_field(item.value(), "error"));
+  for (const auto& [kind, document] : get_object(documents)) {
+    if (get_member(document, "error").IsNull()) continue;
+    text += fmt::format("  {} {}: {}\n", escape_unprintable(get_text(kind)),
+                        format_member(document, "state"), format_member(document, "error"));
   }
-  if (truck.value("gap_count", std::uint64_t{0}) > 0)
-    text += fmt::format("  gap records of logs: {}\n", format_field(truck, "gap_count"));
-  if (const Json& file = truck.at("oldest_file"); !file.is_null()) {
+  if (get_number(get_member(truck, "gap_count")) > 0)
+    text += fmt::format("  gap records of logs: {}\n", format_member(truck, "gap_count"));
+  if (const JsonValue& file = get_member(truck, "oldest_file"); !file.IsNull()) {
     text += fmt::format("  oldest waiting file, from {}: {}\n",
-                        format_field(file, "modification_time"), format_field(file, "name"));
+                        format_member(file, "modification_time"), format_member(file, "name"));
   }
-  if (const Json& error = truck.at("last_error"); !error.is_null()) {
-    text += fmt::format("  last error, at {}: {}\n", format_field(error, "time"),
-                        format_field(error, "message"));
+  if (const JsonValue& error = get_member(truck, "last_error"); !error.IsNull()) {
+    text += fmt::format("  last error, at {}: {}\n", format_member(error, "time"),
+                        format_member(error, "message"));
   }
   return text;
 }
 
-std::string format_fleet_row(const Json& truck) {
+std::string format_fleet_row(const JsonValue& truck) {
   std::vector<std::string> links;
-  std::ranges::transform(truck.at("links"), std::back_inserter(links), format_link_usage);
-  const std::string expiry_time = format_field(truck.at("certificate"), "expiry_time");
-  return fmt::format(kFleetRow, format_field(truck, "name"), format_field(truck, "last_contact"),
-                     format_field(truck, "agent_version"),
-                     format_configuration(truck.at("documents"), "fleet_configuration"),
-                     format_configuration(truck.at("documents"), "truck_configuration"),
-                     truck.at("revoked") ? "revoked" : expiry_time.substr(0, expiry_time.find('T')),
+  for (const JsonValue& link : get_array(get_member(truck, "links")))
+    links.push_back(format_link_usage(link));
+  const std::string expiry_time = format_member(get_member(truck, "certificate"), "expiry_time");
+  return fmt::format(kFleetRow, format_member(truck, "name"), format_member(truck, "last_contact"),
+                     format_member(truck, "agent_version"),
+                     format_configuration(truck, "fleet_configuration"),
+                     format_configuration(truck, "truck_configuration"),
+                     get_member(truck, "revoked").IsTrue()
+                         ? "revoked"
+                         : expiry_time.substr(0, expiry_time.find('T')),
                      fmt::join(links, ", ")) +
          format_problems(truck);
 }
@@ -88,8 +94,8 @@ Expected<> write_fleet_status(Client& client, const TrucksRequest& request, bool
               : fmt::format(kFleetRow, "TRUCK", "LAST CONTACT", "AGENT", "FLEET CONFIGURATION",
                             "TRUCK CONFIGURATION", "CERTIFICATE", "THIS MONTH");
   bool is_complete = true;
-  const auto format_truck = [is_json](const Json& entry) {
-    return is_json ? dump_json(entry) + '\n' : format_fleet_row(entry);
+  const auto format_truck = [is_json](const JsonValue& entry) {
+    return is_json ? dump_value(entry) + '\n' : format_fleet_row(entry);
   };
   const auto write_page = [&](const Json& page, std::string_view text) -> Expected<> {
     is_complete &= is_page_complete(page);

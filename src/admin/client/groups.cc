@@ -84,6 +84,12 @@ Expected<std::vector<std::string>> list_selected_trucks(Client& client,
   return trucks;
 }
 
+Expected<std::vector<std::string>> select_trucks(Client& client, const std::string& selector) {
+  Expected<std::vector<std::string>> trucks = list_selected_trucks(client, selector);
+  if (!trucks || !trucks->empty()) return trucks;
+  return make_error(ErrorCause::kNotFound, "no truck has the labels {:?}", selector);
+}
+
 Expected<> write_groups(Client& client, bool is_json, const OutputWriter& write) {
   std::string text = is_json ? "" : fmt::format(kGroupRow, "SELECTOR", "PERCENT", "STATE");
   HAUL_TRY(visit_groups(client, [&](const Json& group) {

@@ -11,6 +11,8 @@ Expected<> change_labels(Client& client, const std::vector<std::string>& trucks,
 // Also those that have never reported.
 Expected<std::vector<std::string>> list_selected_trucks(Client& client,
                                                         const std::string& selector);
+// Likewise, but fails with kNotFound if there is none.
+Expected<std::vector<std::string>> select_trucks(Client& client, const std::string& selector);
 // A table of the layers, or one JSON object per line.
 Expected<> write_groups(Client& client, bool is_json, const OutputWriter& write);
 // Empty if the group has no such layer.

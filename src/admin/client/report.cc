@@ -97,34 +97,38 @@ std::string format_server_json(const Json& status) {
   return text + R"("trucks":[)";
 }
 
-std::string format_truck_row(const Json& truck, tls::UnixTime now) {
+std::string format_truck_row(const JsonValue& truck, tls::UnixTime now) {
   std::vector<std::string> links;
-  for (const Json& link : truck.at("links")) {
-    const char* state_key = link.value("kind", "") == "plain" ? "kind" : "state";
-    links.push_back(fmt::format("{} {} {}", format_field(link, "name"),
-                                format_field(link, state_key),
-                                format_size_field(link, "sent_bytes")));
+  for (const JsonValue& link : get_array(get_member(truck, "links"))) {
+    const char* state_key = get_text(get_member(link, "kind")) == "plain" ? "kind" : "state";
+    links.push_back(fmt::format("{} {} {}", format_member(link, "name"),
+                                format_member(link, state_key),
+                                format_size_member(link, "sent_bytes")));
   }
-  const std::string dropped_files =
-      truck.at("dropped_file_count") == 0
-          ? ""
-          : fmt::format("; dropped {} unsaved files, {}", format_field(truck, "dropped_file_count"),
-                        format_size_field(truck, "dropped_bytes"));
-  const std::uint64_t gap_count = truck.value("gap_count", std::uint64_t{0});
-  const std::string gaps =
-      gap_count == 0 ? "" : fmt::format("; {} gap{} in logs", gap_count, gap_count == 1 ? "" : "s");
-  const double used_bytes = truck.at("spool_used_bytes");
-  const double capacity_bytes = truck.at("spool_capacity_bytes");
+  std::string details = fmt::to_string(fmt::join(links, ", "));
+  if (const JsonValue& fallbacks = get_member(truck, "fallbacks");
+      !get_object(fallbacks).ObjectEmpty())
+    details +=
+        "; " + format_counts(Json{{"fallbacks", Json::parse(dump_value(fallbacks))}}, "fallbacks");
+  if (const std::uint64_t count = get_number(get_member(truck, "dropped_file_count")); count > 0) {
+    details += fmt::format("; dropped {} unsaved files, {}", count,
+                           format_size_member(truck, "dropped_bytes"));
+  }
+  if (const std::uint64_t count = get_number(get_member(truck, "gap_count")); count > 0)
+    details += fmt::format("; {} gap{} in logs", count, count == 1 ? "" : "s");
+  const auto used_bytes = static_cast<double>(get_number(get_member(truck, "spool_used_bytes")));
+  const auto capacity_bytes =
+      static_cast<double>(get_number(get_member(truck, "spool_capacity_bytes")));
+  const absl::Time contact_time =
+      parse_time(get_text(get_member(truck, "last_contact"))).value_or(absl::UnixEpoch());
   return fmt::format(
-      kTruckRow, format_field(truck, "name"),
-      format_age(now - get_time_field(truck, "last_contact")) + " ago",
-      format_field(truck, "connection_count"),
-      fmt::format("{} files, {}", format_field(truck, "backlog_file_count"),
-                  format_size_field(truck, "backlog_bytes")),
+      kTruckRow, format_member(truck, "name"),
+      format_age(now - absl::ToUnixSeconds(contact_time)) + " ago",
+      format_member(truck, "connection_count"),
+      fmt::format("{} files, {}", format_member(truck, "backlog_file_count"),
+                  format_size_member(truck, "backlog_bytes")),
       capacity_bytes == 0 ? "-" : fmt::format("{:.0f}%", 100 * used_bytes / capacity_bytes),
-      fmt::format("{}{}{}", fmt::join(links, ", "),
-                  truck.at("fallbacks").empty() ? "" : "; " + format_counts(truck, "fallbacks"),
-                  dropped_files + gaps));
+      details);
 }
 
 }  // namespace
@@ -142,8 +146,8 @@ Expected<> write_status(Client& client, bool is_json, const OutputWriter& write)
     return write(is_json ? format_server_json(status) : format_server_text(status));
   }));
   bool needs_separator = !is_json;
-  const auto format_truck = [is_json, now](const Json& truck) {
-    return is_json ? ',' + dump_json(truck) : format_truck_row(truck, now);
+  const auto format_truck = [is_json, now](const JsonValue& truck) {
+    return is_json ? ',' + dump_value(truck) : format_truck_row(truck, now);
   };
   const auto write_page = [&](const Json& page, std::string_view text) -> Expected<> {
     may_omit_trucks = false;
@@ -154,7 +158,7 @@ Expected<> write_status(Client& client, bool is_json, const OutputWriter& write)
     if (!text.empty() && !std::exchange(needs_separator, true)) text.remove_prefix(1);
     return write(text);
   };
-  Expected<> result = format_trucks(client, std::move(request), format_truck, write_page);
+  Expected<> result = format_trucks(client, request, format_truck, write_page);
   if (!result && !(may_omit_trucks && result.error().cause == ErrorCause::kUnavailable))
     return result;
   return write(is_json ? "]}\n" : "");

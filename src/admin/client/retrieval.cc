@@ -17,7 +17,7 @@ namespace {
 using Clock = std::chrono::steady_clock;
 
 constexpr std::string_view kSpoolRow = "{:10}  {:>12}  {:20}  {}\n";
-constexpr std::string_view kRequestRow = "{:16}  {:16}  {:9}  {:>11}  {:>9}  {:20}  {}\n";
+constexpr std::string_view kRequestRow = "{:16}  {:16}  {:16}  {:>11}  {:>9}  {:20}  {}\n";
 constexpr Duration kPollInterval = 250ms;
 constexpr Duration kPollIntervalPerRequest = 2ms;
 constexpr std::size_t kPollsPerReport = 8;
@@ -64,10 +64,40 @@ std::string format_spool_table(const Json& spool) {
   return text;
 }
 
+bool is_open_request(const Json& request) {
+  return request.at("state") == "pending" || request.at("state") == "uploading";
+}
+
+// Sets the member "blocked_by" of each. The requests are right without it, so a failure leaves it
+// unchanged, or null.
+void add_blocking_causes(Client& client, const std::vector<Json*>& requests) {
+  std::set<std::string> trucks;
+  for (Json* request : requests) {
+    request->emplace("blocked_by", nullptr);
+    if (is_open_request(*request)) trucks.insert(request->at("truck"));
+  }
+  auto causes = fetch_blocking_causes(client, trucks);
+  if (!causes) return;
+  for (Json* request : requests) {
+    const std::string& cause = (*causes)[request->at("truck")];
+    // A requested file may use any link.
+    const bool is_blocked =
+        is_open_request(*request) && !cause.empty() && cause != "no_unmetered_link";
+    (*request)["blocked_by"] = is_blocked ? Json(cause) : Json();
+  }
+}
+
+// The member "state" keeps the values of release 0.2, whose programs take any other for the end.
+std::string format_request_state(const Json& request) {
+  if (request.value("blocked_by", Json()).is_null()) return format_field(request, "state");
+  return fmt::format("{}: {}", request.at("state") == "pending" ? "pending" : "blocked",
+                     format_field(request, "blocked_by"));
+}
+
 Expected<> write_request(const Json& request, const RequestOutput& output) {
   if (output.is_json) return output.write(dump_json(request) + '\n');
   std::string text =
-      fmt::format("request {}: {}", format_field(request, "id"), format_field(request, "state"));
+      fmt::format("request {}: {}", format_field(request, "id"), format_request_state(request));
   if (output.names_truck) text = fmt::format("{}: {}", format_field(request, "truck"), text);
   if (request.at("matched_file_count") > 0) {
     text += fmt::format(
@@ -85,7 +115,7 @@ std::string format_request_row(const Json& request) {
   }
   return fmt::format(
       kRequestRow, format_field(request, "truck"), format_field(request, "id"),
-      format_field(request, "state"),
+      format_request_state(request),
       format_field(request, "saved_file_count") + "/" + format_field(request, "matched_file_count"),
       format_size_field(request, "matched_bytes"), format_field(request, "creation_time"),
       selection);
@@ -111,21 +141,20 @@ Expected<> check_request_result(const Json& request) {
 struct TruckRequest {
   std::string truck;
   Json state;  // Null until it is created.
-  std::string blocked_by;
   Expected<> result;
   Clock::time_point answer_time = Clock::now();
-  // As last written.
   Json written_state;
-  std::string written_blocked_by;
 
-  [[nodiscard]] bool is_open() const {
-    return result && (state.at("state") == "pending" || state.at("state") == "uploading");
-  }
+  [[nodiscard]] bool is_open() const { return result && is_open_request(state); }
 };
 
 Expected<> read_request(const Expected<std::string>& response, TruckRequest& request) {
   return Client::read_json(response, [&](const Json& state) {
+    const Json cause = request.state.is_null() || !is_open_request(state)
+                           ? Json()
+                           : request.state.at("blocked_by");
     request.state = state;
+    request.state["blocked_by"] = cause;
     request.answer_time = Clock::now();
     if (!request.is_open()) request.result = check_request_result(state);
     return Expected<>();
@@ -158,7 +187,7 @@ void send_requests(Client& client, const QueryParameters& parameters,
         make_error(ErrorCause::kUnavailable, "not sent, since the server is unavailable");
 }
 
-void poll_request(Client& client, TruckRequest& request, bool reads_report) {
+void poll_request(Client& client, TruckRequest& request) {
   const Expected<> result =
       read_request(client.send_request("GET", kRequestPath,
                                        {{"truck", request.truck}, {"id", request.state.at("id")}}),
@@ -166,24 +195,22 @@ void poll_request(Client& client, TruckRequest& request, bool reads_report) {
   if (!result &&
       (!result.error().is_temporary() || Clock::now() > request.answer_time + kWaitTimeout))
     request.result = result;
-  if (!reads_report || !request.is_open()) return;
-  // The wait is right without the cause too.
-  std::ignore = visit_trucks(client, {.truck = request.truck}, [&](const Json& page) {
-    for (const Json& truck : page.at("trucks"))
-      request.blocked_by =
-          truck.at("blocked_by").is_null() ? "" : format_field(truck, "blocked_by");
-    return Expected<>();
-  });
 }
 
-Expected<> write_changes(TruckRequest& request, const RequestOutput& output) {
-  if (std::exchange(request.written_blocked_by, request.blocked_by) != request.blocked_by &&
-      !request.blocked_by.empty()) {
-    fmt::print(stderr, "truck '{}' is blocked by: {}\n", escape_unprintable(request.truck),
-               request.blocked_by);
+// Reads the trucks' reports for the requests that have changed, or for all if `reads_all_reports`.
+Expected<> write_changes(Client& client, std::vector<TruckRequest>& requests,
+                         bool reads_all_reports, const RequestOutput& output) {
+  std::vector<Json*> states;
+  for (TruckRequest& request : requests) {
+    if (request.is_open() && (reads_all_reports || request.state != request.written_state))
+      states.push_back(&request.state);
   }
-  if (std::exchange(request.written_state, request.state) == request.state) return {};
-  return write_request(request.state, output);
+  add_blocking_causes(client, states);
+  for (TruckRequest& request : requests) {
+    if (std::exchange(request.written_state, request.state) != request.state)
+      HAUL_TRY(write_request(request.state, output));
+  }
+  return {};
 }
 
 // A truck without a match fails only if no other has one.
@@ -271,15 +298,15 @@ Expected<> create_requests(Client& client, const std::vector<std::string>& truck
   send_requests(client, parameters, requests);
   ClientPool pool(client, kConnectionCount);
   for (std::size_t round = 1;; ++round) {
+    HAUL_TRY(write_changes(client, requests, round % kPollsPerReport == 0, output));
     std::vector<TruckRequest*> open_requests;
     for (TruckRequest& request : requests) {
-      HAUL_TRY(write_changes(request, output));
       if (request.is_open()) open_requests.push_back(&request);
     }
     if (!should_wait || open_requests.empty()) return combine_results(requests);
     std::this_thread::sleep_for(kPollInterval + kPollIntervalPerRequest * open_requests.size());
     pool.run_jobs(open_requests.size(), [&](Client& worker, std::size_t index) {
-      poll_request(worker, *open_requests[index], round % kPollsPerReport == 0);
+      poll_request(worker, *open_requests[index]);
     });
   }
 }
@@ -303,7 +330,11 @@ Expected<> write_request_list(Client& client, QueryParameters parameters,
   std::string& cursor = parameters.emplace("cursor", "")->second;
   const auto write_page = [&](const Json& page) {
     cursor = page.at("next_cursor").is_null() ? "" : page.at("next_cursor").get<std::string>();
-    for (const Json& request : page.at("requests")) {
+    Json requests = page.at("requests");
+    std::vector<Json*> pointers;
+    for (Json& request : requests) pointers.push_back(&request);
+    add_blocking_causes(client, pointers);
+    for (const Json& request : requests) {
       text += output.is_json ? dump_json(request) + '\n' : format_request_row(request);
     }
     return output.write(std::exchange(text, {}));

@@ -1,7 +1,4 @@
 // The lists of uploads of report.h. A list may have millions of entries, so RapidJSON reads it.
-#include <rapidjson/document.h>
-#include <rapidjson/writer.h>
-
 #include <fmt/format.h>
 
 #include <absl/strings/escaping.h>
@@ -11,6 +8,7 @@
 #include <set>
 
 #include "admin/client/completion_cursor.h"
+#include "admin/client/json_values.h"
 #include "admin/client/report.h"
 #include "base/sha256.h"
 #include "base/text.h"
@@ -18,38 +16,20 @@
 namespace haul::admin {
 namespace {
 
-using rapidjson::Value;
-
 constexpr std::string_view kUploadRow = "{:16}  {:8}  {:>12}  {:>12}  {:64}  {:32}  {:20}  {}\n";
 
-// Null if it is absent.
-const Value& get_member(const Value& object, const char* name) {
-  static const Value kNull;
-  if (!object.IsObject()) return kNull;
-  const auto member = object.FindMember(name);
-  return member == object.MemberEnd() ? kNull : member->value;
-}
-
-std::string get_text(const Value& value) { return {value.GetString(), value.GetStringLength()}; }
-
-std::string format_member(const Value& object, const char* name) {
-  const Value& value = get_member(object, name);
-  if (value.IsUint64()) return std::to_string(value.GetUint64());
-  return value.IsString() ? escape_unprintable(get_text(value)) : "-";
-}
-
-std::string_view get_upload_state(const Value& upload) {
+std::string_view get_upload_state(const JsonValue& upload) {
   if (get_member(upload, "replicated").IsFalse()) return "one copy";
   if (!get_member(upload, "complete").IsTrue()) return "partial";
   return get_member(upload, "export_key").IsNull() ? "complete" : "exported";
 }
 
-std::string format_upload_row(const Value& upload) {
+std::string format_upload_row(const JsonValue& upload) {
   std::string time = format_member(upload, "modification_time");
   if (const std::size_t fraction = time.find('.'); fraction != std::string::npos) {
     time.replace(fraction, std::string::npos, "Z");
   }
-  const Value& name_hex = get_member(upload, "name_hex");
+  const JsonValue& name_hex = get_member(upload, "name_hex");
   return fmt::format(kUploadRow, format_member(upload, "truck"), get_upload_state(upload),
                      format_member(upload, "size"), format_member(upload, "committed_offset"),
                      format_member(upload, "sha256"), format_member(upload, "upload_id"), time,
@@ -58,22 +38,14 @@ std::string format_upload_row(const Value& upload) {
                          : format_member(upload, "name"));
 }
 
-using UploadFilter = std::function<bool(const Value& upload)>;
+using UploadFilter = std::function<bool(const JsonValue& upload)>;
 
-std::string format_uploads(const Value& uploads, bool is_json,
+std::string format_uploads(const JsonValue& uploads, bool is_json,
                            const UploadFilter& is_selected = nullptr) {
   std::string text;
-  rapidjson::StringBuffer line;
-  for (const Value& upload : uploads.GetArray()) {
+  for (const JsonValue& upload : uploads.GetArray()) {
     if (is_selected && !is_selected(upload)) continue;
-    if (is_json) {
-      line.Clear();
-      rapidjson::Writer writer(line);
-      upload.Accept(writer);
-      text.append(line.GetString(), line.GetSize()) += '\n';
-    } else {
-      text += format_upload_row(upload);
-    }
+    text += is_json ? dump_value(upload) + '\n' : format_upload_row(upload);
   }
   return text;
 }
@@ -86,8 +58,8 @@ std::string format_header(bool is_json) {
 
 // Each page has an array `uploads`. The next one is requested meanwhile.
 Expected<> visit_pages(Client& client, const QueryParameters& first_parameters,
-                       const std::function<Expected<>(const Value& page)>& read_page) {
-  const auto request_page = [&](const Value& cursor) {
+                       const std::function<Expected<>(const JsonValue& page)>& read_page) {
+  const auto request_page = [&](const JsonValue& cursor) {
     QueryParameters parameters = first_parameters;
     if (cursor.IsString()) parameters.emplace("cursor", get_text(cursor));
     return std::async(std::launch::async, [&client, parameters] {
@@ -109,9 +81,7 @@ Expected<> visit_pages(Client& client, const QueryParameters& first_parameters,
   return {};
 }
 
-std::uint64_t get_number(const Value& value) { return value.IsUint64() ? value.GetUint64() : 0; }
-
-std::uint64_t hash_completion(const Value& upload) {
+std::uint64_t hash_completion(const JsonValue& upload) {
   std::string text;
   for (const char* name : {"name", "name_hex", "upload_id", "completion_sequence"})
     text += format_member(upload, name) + '\n';
@@ -133,7 +103,7 @@ class CompletionList {
   Expected<> write_completions() {
     QueryParameters parameters = parameters_;
     parameters.emplace("changed_since", cursor_.format_positions());
-    HAUL_TRY(visit_pages(client_, parameters, [this](const Value& page) {
+    HAUL_TRY(visit_pages(client_, parameters, [this](const JsonValue& page) {
       read_positions(page);
       return write_page(page);
     }));
@@ -145,10 +115,10 @@ class CompletionList {
   }
 
  private:
-  void read_positions(const Value& page) {
+  void read_positions(const JsonValue& page) {
     std::vector<std::string> positions;
-    if (const Value& texts = get_member(page, "positions"); texts.IsArray()) {
-      for (const Value& text : texts.GetArray()) {
+    if (const JsonValue& texts = get_member(page, "positions"); texts.IsArray()) {
+      for (const JsonValue& text : texts.GetArray()) {
         if (text.IsString()) positions.push_back(get_text(text));
       }
     }
@@ -156,7 +126,7 @@ class CompletionList {
     std::erase_if(*positions_, [&](const std::string& position) {
       return std::ranges::count(positions, get_position_server(position), get_position_server) == 0;
     });
-    if (const Value& numbers = get_member(page, "root_numbers"); numbers.IsObject()) {
+    if (const JsonValue& numbers = get_member(page, "root_numbers"); numbers.IsObject()) {
       for (const auto& [truck, number] : numbers.GetObject()) {
         std::uint64_t& highest = root_numbers_[get_text(truck)];
         highest = std::max(highest, get_number(number));
@@ -170,8 +140,8 @@ class CompletionList {
     parameters.insert(
         {{"truck", truck}, {"after_root", std::to_string(cursor_.get_root_number(truck))}});
     std::vector<std::uint64_t> kept_hashes;
-    HAUL_TRY(visit_pages(client_, parameters, [&](const Value& page) {
-      for (const Value& upload : page["uploads"].GetArray()) {
+    HAUL_TRY(visit_pages(client_, parameters, [&](const JsonValue& page) {
+      for (const JsonValue& upload : page["uploads"].GetArray()) {
         const std::uint64_t number = get_number(get_member(upload, "root_number"));
         if (get_member(upload, "complete").IsTrue() && (number == 0 || number > root_number))
           kept_hashes.push_back(hash_completion(upload));
@@ -182,9 +152,9 @@ class CompletionList {
     return {};
   }
 
-  Expected<> write_page(const Value& page) {
-    const auto is_new = [this](const Value& upload) {
-      const Value& truck = get_member(upload, "truck");
+  Expected<> write_page(const JsonValue& page) {
+    const auto is_new = [this](const JsonValue& upload) {
+      const JsonValue& truck = get_member(upload, "truck");
       return truck.IsString() && get_member(upload, "complete").IsTrue() &&
              cursor_.add_completion(get_text(truck), hash_completion(upload),
                                     get_number(get_member(upload, "root_number")));
@@ -207,7 +177,7 @@ class CompletionList {
 Expected<> write_upload_list(Client& client, const ListRequest& request, bool is_json,
                              const OutputWriter& write) {
   std::string header = format_header(is_json);
-  return visit_pages(client, to_parameters(request), [&](const Value& page) {
+  return visit_pages(client, to_parameters(request), [&](const JsonValue& page) {
     return write(std::exchange(header, {}) + format_uploads(page["uploads"], is_json));
   });
 }

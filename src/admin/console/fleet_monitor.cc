@@ -2,9 +2,6 @@
 
 #include <absl/time/clock.h>
 
-#include <deque>
-#include <future>
-
 #include "admin/client/truck_pages.h"
 #include "base/time.h"
 
@@ -13,13 +10,6 @@ namespace {
 
 constexpr Duration kReadInterval = 10s;
 constexpr Duration kRetryInterval = 1s;
-// Parsing a page takes about five times as long as the server needs to answer.
-constexpr std::size_t kParserThreadCount = 5;
-
-// The fields that follow the trucks in a page. A quote inside a JSON string is escaped.
-std::string omit_trucks(const std::string& page) {
-  return "{" + page.substr(std::min(page.rfind(R"("next_cursor":)"), page.size()));
-}
 
 Expected<TruckTable> parse_trucks(const Expected<std::string>& response, absl::Time server_time) {
   TruckTable trucks;
@@ -80,29 +70,26 @@ Expected<> FleetMonitor::read_fleet(const std::stop_token& stop_token) {
   bool has_all_trucks = true;
 
   TruckTable trucks;
-  std::deque<std::future<Expected<TruckTable>>> pages;
   std::size_t page_count = 0;
-  for (bool has_next_page = true; has_next_page && !stop_token.stop_requested();) {
-    auto response = client_.send_request("GET", admin::kTrucksPath, to_parameters(request));
-    HAUL_TRY(admin::Client::read_json(response.map(omit_trucks), [&](const Json& page) {
-      for (const Json& name : page.at("unreachable_servers")) request.skipped_servers.insert(name);
-      has_all_trucks &= admin::is_page_complete(page);
-      has_next_page = !page.at("next_cursor").is_null();
-      if (has_next_page) request.cursor = page.at("next_cursor");
-      return Expected<>();
-    }));
-    pages.push_back(std::async(std::launch::async, parse_trucks, std::move(response), server_time));
-    for (; pages.size() > (has_next_page ? kParserThreadCount : 0); pages.pop_front()) {
-      Expected<TruckTable> page = pages.front().get();
-      HAUL_TRY(page);
-      trucks.append_table(std::move(*page));
-      // The copies take linear time in all.
-      if (std::has_single_bit(++page_count)) {
-        publish_snapshot({status, std::make_shared<TruckTable>(trucks), false, read_time,
-                          has_all_trucks, clock_offset});
-      }
+  const auto append_page = [&](TruckTable page_trucks, const Json& page) -> Expected<> {
+    if (stop_token.stop_requested()) return make_error(ErrorCause::kCancelled, "the console stops");
+    has_all_trucks &= admin::is_page_complete(page);
+    trucks.append_table(std::move(page_trucks));
+    // The copies take linear time in all.
+    if (std::has_single_bit(++page_count)) {
+      publish_snapshot({status, std::make_shared<TruckTable>(trucks), false, read_time,
+                        has_all_trucks, clock_offset});
     }
-  }
+    return {};
+  };
+  HAUL_TRY(admin::read_truck_pages(client_, request, [&](std::string response) {
+    return parse_trucks(std::move(response), server_time)
+        .map([&](TruckTable table) -> admin::Client::ResponseReader {
+          return [&, table = std::move(table)](const Json& page) mutable {
+            return append_page(std::move(table), page);
+          };
+        });
+  }));
   publish_snapshot({status, std::make_shared<TruckTable>(std::move(trucks)), true, read_time,
                     has_all_trucks, clock_offset});
   return {};

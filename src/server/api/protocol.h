@@ -94,6 +94,8 @@ struct FleetPage {
   TruckPage page;
   std::vector<std::string> unreachable_servers;
   bool is_complete = true;  // False if two replicas of some truck were unreachable or skipped.
+  // Only on a first page. They divide the rest into ranges that a client can read in parallel.
+  std::vector<std::string> split_cursors;
 };
 
 }  // namespace haul::admin

@@ -110,8 +110,19 @@ Expected<TrucksRequest> parse_trucks_request(QueryParameters parameters) {
   while (const auto parameter = parameters.extract("skip_server")) {
     request.skipped_servers.insert(parameter.mapped());
   }
+  while (const auto parameter = parameters.extract("name"))
+    request.names.insert(parameter.mapped());
+  if (request.names.size() > kMaxBatchCount ||
+      (!request.names.empty() &&
+       (parameters.contains("truck") || parameters.contains("selector")))) {
+    return make_error(
+        ErrorCause::kInvalidArgument,
+        R"(parameter "name": it may occur up to {} times, without "truck" and "selector")",
+        kMaxBatchCount);
+  }
   ParameterReader reader(std::move(parameters));
   reader.read_optional("cursor", request.cursor, parse_text);
+  reader.read_optional("end_cursor", request.end_cursor, parse_text);
   reader.read_optional("truck", request.truck, parse_text);
   reader.read_optional("selector", request.selector, parse_selector);
   HAUL_TRY(reader.finish_reading());
@@ -203,10 +214,12 @@ Expected<std::vector<catalog::RemoveQuery>> parse_remove_batch(QueryParameters p
 
 QueryParameters to_parameters(const TrucksRequest& request) {
   QueryParameters parameters{{"cursor", request.cursor}};
+  if (request.end_cursor) parameters.emplace("end_cursor", *request.end_cursor);
   if (request.truck) parameters.emplace("truck", *request.truck);
   if (!request.selector.empty())
     parameters.emplace("selector", upload::format_labels(request.selector));
   for (const std::string& name : request.skipped_servers) parameters.emplace("skip_server", name);
+  for (const std::string& name : request.names) parameters.emplace("name", name);
   return parameters;
 }
 

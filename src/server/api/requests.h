@@ -45,6 +45,8 @@ struct TrucksRequest {
   std::set<std::string> skipped_servers;
   std::optional<std::string> truck;
   upload::Labels selector;
+  std::optional<std::string> end_cursor;  // The list ends where the page of this cursor begins.
+  std::set<std::string> names;  // Unless it is empty, only these. Excludes `truck` and `selector`.
 };
 
 // Each fails with kInvalidArgument, also for a parameter that is unknown or repeated.

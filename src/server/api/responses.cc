@@ -223,7 +223,8 @@ server::HttpResponse make_json_response(const FleetPage& page) {
   json.add_text_or_null("next_cursor", page.page.next.value_or(""));
   json.add_texts("unreachable_servers", page.unreachable_servers);
   json.add_flag("complete", page.is_complete);
-  // Last, so that a client can request the next page before it has parsed them.
+  if (!page.split_cursors.empty()) json.add_texts("split_cursors", page.split_cursors);
+  // Last, so that a client can read the other members without them.
   json.add_objects("trucks", page.page.trucks, add_truck);
   return json.finish_response();
 }

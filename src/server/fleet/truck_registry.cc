@@ -213,6 +213,13 @@ admin::TruckPage TruckRegistry::list_trucks(const std::string& after, std::size_
   return merge_truck_pages(std::array{list_encoded_trucks(after, limit)}, read_time_ms() / 1000);
 }
 
+std::string TruckRegistry::skip_trucks(const std::string& after, std::size_t count) const {
+  const std::lock_guard lock(mutex_);
+  auto entry = entries_.upper_bound(after);
+  std::ranges::advance(entry, static_cast<std::ptrdiff_t>(count), entries_.end());
+  return entry == entries_.end() ? "" : std::prev(entry)->first;
+}
+
 admin::TruckPage TruckRegistry::find_truck(const std::string& name) const {
   const std::lock_guard lock(mutex_);
   const auto entry = entries_.find(name);

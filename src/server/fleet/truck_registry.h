@@ -63,6 +63,8 @@ class TruckRegistry {
                                              std::size_t limit = kPageSize) const;
   [[nodiscard]] EncodedTruckPage list_encoded_trucks(const std::string& after,
                                                      std::size_t limit) const;
+  // The name of the truck that is `count` after `after`; empty unless another follows it.
+  [[nodiscard]] std::string skip_trucks(const std::string& after, std::size_t count) const;
   // A page with that truck, or an empty one.
   [[nodiscard]] admin::TruckPage find_truck(const std::string& name) const;
   // `names` ascend. The page may end before the last.

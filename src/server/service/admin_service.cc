@@ -166,7 +166,12 @@ Expected<> AdminService::list_trucks(const Exchange& exchange) {
     return make_error(ErrorCause::kUnavailable,
                       "this server is starting, and too few others have answered");
   }
-  fleet_.list_trucks(*request, make_json_responder<admin::FleetPage>(exchange.respond));
+  fleet_.list_trucks(*request,
+                     [this, respond = exchange.respond](FleetView::PageBuilder build_page) {
+                       run_on_worker([respond, build_page = std::move(build_page)] {
+                         respond(admin::make_json_response(build_page()));
+                       });
+                     });
   return {};
 }
 

@@ -6,10 +6,19 @@
 namespace haul::server {
 namespace {
 
-// The trucks of one page come from all servers together, three of each, and are merged on the
-// ingest thread.
+// The trucks of one page come from all servers together, three of each.
 constexpr std::size_t kMergedPageSize = 3072;
 constexpr std::size_t kMinServerPageSize = 16;
+constexpr std::size_t kPagesPerSplit = 4;
+
+admin::FleetPage make_empty_page() { return {}; }
+admin::FleetPage make_incomplete_page() { return {.is_complete = false}; }
+
+void truncate_page(admin::TruckPage& page, const std::string& end_cursor) {
+  std::erase_if(page.trucks,
+                [&](const admin::TruckStatus& truck) { return truck.name > end_cursor; });
+  if (page.next >= end_cursor) page.next.reset();
+}
 
 admin::ServerSummary summarize_status(const admin::ServerStatus& status) {
   return {.version = status.version,
@@ -58,23 +67,25 @@ void FleetView::collect_status(StatusCallback callback) const {
 }
 
 void FleetView::list_trucks(const admin::TrucksRequest& request,
-                            std::function<void(admin::FleetPage)> callback) const {
+                            std::function<void(PageBuilder)> callback) const {
   // The client may be revoked. An error would keep `haul status` from explaining this server.
-  if (!trucks_.is_access_current()) return callback({.is_complete = false});
+  if (!trucks_.is_access_current()) return callback(make_incomplete_page);
   if (request.selector.empty()) return query_servers(request, std::move(callback));
   read_labels_([this, request, callback = std::move(callback)](const Expected<>& result) {
-    result ? query_servers(request, callback) : callback({.is_complete = false});
+    result ? query_servers(request, callback) : callback(make_incomplete_page);
   });
 }
 
 void FleetView::query_servers(const admin::TrucksRequest& request,
-                              std::function<void(admin::FleetPage)> callback) const {
+                              std::function<void(PageBuilder)> callback) const {
   const auto names = peers_.list_names();
   std::vector<std::string> servers = names.value_or(std::vector<std::string>{});
   std::erase_if(servers, [&](const auto& name) { return request.skipped_servers.contains(name); });
   const std::uint32_t limit = std::clamp(kMergedPageSize / (1 + servers.size()), kMinServerPageSize,
                                          TruckRegistry::kPageSize);
   TrucksQuery query{request.cursor, limit, request.truck};
+  query.names.assign(request.names.upper_bound(request.cursor), request.names.end());
+  if (query.names.empty() && !request.names.empty()) return callback(make_empty_page);
   EncodedTruckPage selection_end;
   if (!request.selector.empty()) {
     const fleet::GroupIndex& groups = orders_.get_groups();
@@ -87,9 +98,9 @@ void FleetView::query_servers(const admin::TrucksRequest& request,
     if (request.truck
             ? !upload::matches_selector(groups.get_labels(*request.truck), request.selector)
             : query.names.empty())
-      return callback({});
+      return callback(make_empty_page);
   }
-  auto handle_answers = [this, names, servers, query, selection_end,
+  auto handle_answers = [this, request, names, servers, query, selection_end,
                          callback = std::move(callback)](const cluster::QueryAnswers& answers) {
     std::vector<EncodedTruckPage> pages{selection_end};
     pages.push_back(read_page(trucks_, query));
@@ -104,21 +115,48 @@ void FleetView::query_servers(const admin::TrucksRequest& request,
         result.unreachable_servers.push_back(server);
       }
     }
-    result.page = annotate_page(merge_truck_pages(pages, trucks_.read_time_ms() / 1000));
     result.is_complete =
         names && (silent_servers.size() < 2 || !peers_.has_replica_majority(silent_servers));
-    callback(std::move(result));
+    callback([this, request, page_size = query.limit, pages = std::move(pages),
+              result = std::move(result)]() mutable {
+      admin::TruckPage page = merge_truck_pages(pages, trucks_.read_time_ms() / 1000);
+      if (request.end_cursor) {
+        truncate_page(page, *request.end_cursor);
+      } else if (page.next && request.cursor.empty() && request.names.empty()) {
+        result.split_cursors = list_split_cursors(request.selector, *page.next, page_size);
+      }
+      result.page = annotate_page(std::move(page));
+      return std::move(result);
+    });
   };
   if (servers.empty()) return handle_answers({});
   peers_.send_query(servers, encode_tagged(PeerQuery(query)), std::move(handle_answers));
 }
 
+// This server's trucks are a sample of the fleet's, and a page has about `page_size` of them.
+std::vector<std::string> FleetView::list_split_cursors(const upload::Labels& selector,
+                                                       std::string cursor,
+                                                       std::size_t page_size) const {
+  std::vector<std::string> cursors;
+  while (true) {
+    cursor = selector.empty()
+                 ? trucks_.skip_trucks(cursor, kPagesPerSplit * page_size)
+                 : orders_.get_groups()
+                       .list_trucks({selector, cursor}, kPagesPerSplit * TruckRegistry::kPageSize)
+                       .next;
+    if (cursor.empty()) return cursors;
+    cursors.push_back(cursor);
+  }
+}
+
 void FleetView::find_configuration_version(const std::string& truck,
                                            std::function<void(std::uint64_t)> callback) const {
-  list_trucks({.truck = truck.empty() ? std::nullopt : std::optional(truck)},
-              [this, truck, callback = std::move(callback)](const admin::FleetPage& result) {
-                callback(trucks_.find_configuration_version(truck, result.page));
-              });
+  // The version for the fleet is on every page, so an empty one suffices.
+  list_trucks(
+      truck.empty() ? admin::TrucksRequest{.end_cursor = ""} : admin::TrucksRequest{.truck = truck},
+      [this, truck, callback = std::move(callback)](const PageBuilder& build_page) {
+        callback(trucks_.find_configuration_version(truck, build_page().page));
+      });
 }
 
 admin::TruckPage FleetView::annotate_page(admin::TruckPage page) const {

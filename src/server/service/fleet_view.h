@@ -18,6 +18,9 @@ class FleetView {
   // Yields this server's own status, whose members have no summary.
   using StatusCollector = std::function<void(StatusCallback)>;
 
+  // Decodes and merges the servers' answers. Call it once, on any thread.
+  using PageBuilder = std::function<admin::FleetPage()>;
+
   // Succeeds once `orders` has every label.
   using LabelReader = std::function<void(fleet::ResultCallback)>;
 
@@ -32,7 +35,7 @@ class FleetView {
   // Adds the summary of each member that answers.
   void collect_status(StatusCallback callback) const;
   void list_trucks(const admin::TrucksRequest& request,
-                   std::function<void(admin::FleetPage)> callback) const;
+                   std::function<void(PageBuilder)> callback) const;
   // The highest version that `truck`, or any truck for the fleet if it is empty, has reported to
   // the servers that answer.
   void find_configuration_version(const std::string& truck,
@@ -41,7 +44,11 @@ class FleetView {
 
  private:
   void query_servers(const admin::TrucksRequest& request,
-                     std::function<void(admin::FleetPage)> callback) const;
+                     std::function<void(PageBuilder)> callback) const;
+  // The following are thread-safe.
+  [[nodiscard]] std::vector<std::string> list_split_cursors(const upload::Labels& selector,
+                                                            std::string cursor,
+                                                            std::size_t page_size) const;
   [[nodiscard]] admin::TruckPage annotate_page(admin::TruckPage page) const;
 
   const TruckRegistry& trucks_;

@@ -38,7 +38,8 @@ class FleetViewTest : public testing::Test {
                                            const std::vector<std::string>& others) {
     std::vector<admin::TruckStatus> trucks;
     for (std::optional<std::string> next = ""; next;) {
-      make_view(name, others).list_trucks({*next}, [&](const admin::FleetPage& result) {
+      make_view(name, others).list_trucks({*next}, [&](const FleetView::PageBuilder& build_page) {
+        const admin::FleetPage result = build_page();
         trucks.insert(trucks.end(), result.page.trucks.begin(), result.page.trucks.end());
         next = result.page.next;
       });
@@ -126,7 +127,7 @@ TEST_F(FleetViewTest, ReportsASilentServer) {
   EXPECT_FALSE(status.members.at(2).summary);
   EXPECT_EQ(status.warnings.size(), 1U);
   admin::FleetPage page;
-  const auto store_page = [&](admin::FleetPage result) { page = std::move(result); };
+  const auto store_page = [&](const FleetView::PageBuilder& build_page) { page = build_page(); };
   view.list_trucks({}, store_page);
   EXPECT_EQ(page.unreachable_servers, std::vector<std::string>{"silent"});
   view.list_trucks({.skipped_servers = {"silent"}}, store_page);

@@ -18,8 +18,13 @@ const createStateBadge = ({state}) => createBadge(formatLabel(state), STATE_TONE
 
 const hasUnsavedFile = (request) => request.saved_file_count < request.matched_file_count;
 
-const createRequestBadge = (request) => createStateBadge(
-  request.state === "done" && hasUnsavedFile(request) ? {state: "failed"} : request);
+function createRequestBadge(request, blockingCause) {
+  // A requested file may use any link.
+  if (request.state === "uploading" && blockingCause && blockingCause !== "no_unmetered_link") {
+    return createBadge(`blocked: ${formatLabel(blockingCause)}`, "warning");
+  }
+  return createStateBadge(request.state === "done" && hasUnsavedFile(request) ? {state: "failed"} : request);
+}
 
 function describeEmptySearch({files, omitted_file_count: omittedCount}) {
   if (omittedCount === 0) return files.length ? "No file matches the search." : "The spool was empty.";
@@ -46,6 +51,7 @@ async function fetchRequests(truck) {
 
 // Calls `handleSavedFiles` whenever the requests have saved more files, and `handleRequests` with every list.
 export function createRequestsSection(truck, handleSavedFiles, handleRequests) {
+  let blockingCause = null;
   const createCancelButton = ({id}) => [
     panel.createActionButton("Cancel", () => callApi("/v1/request", {truck, id}, "DELETE"), id),
     panel.createRowError(id)];
@@ -54,7 +60,7 @@ export function createRequestsSection(truck, handleSavedFiles, handleRequests) {
     {title: "Pattern", kind: "text", render: describePattern},
     {title: "Recorded (UTC)", render: describeRange},
     {title: "Requested (UTC)", render: (request) => `${formatTime(request.creation_time)} by ${request.operator}`},
-    {title: "State", render: createRequestBadge},
+    {title: "State", render: (request) => createRequestBadge(request, blockingCause)},
     {title: "Progress", render: describeProgress},
     {title: "", kind: "number", render: (request) => isOpen(request) && createCancelButton(request)},
   ];
@@ -74,7 +80,13 @@ export function createRequestsSection(truck, handleSavedFiles, handleRequests) {
   const form = createRangeForm(pattern, createElement("button.primary", "Request"), (range, button) => panel.runAction(
     button, () => callApi("/v1/requests", {truck, pattern: pattern.value, ...range}, "POST")));
   form.classList.add("operator-only");
-  return {element: createSection("requests", "Requests", [], [form, panel.element]), reload: panel.reload};
+  function setBlockingCause(cause) {
+    if (cause === blockingCause) return;
+    blockingCause = cause;
+    panel.showContent();
+  }
+  const element = createSection("requests", "Requests", [], [form, panel.element]);
+  return {element, reload: panel.reload, setBlockingCause};
 }
 
 // Calls `handleRequest` after it has created a request.

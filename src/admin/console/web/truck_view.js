@@ -79,6 +79,7 @@ export function createTruckView(query, {signal}) {
   const report = createPanel(() => callApi("/truck", {truck: name}), (truck) => {
     const connection = truck.connection_count ? createBadge("connected", "good") : createBadge("offline");
     setChildren(badges, [connection, createProblemBadges(truck), createLabelBadges(truck)]);
+    requests.setBlockingCause(truck.blocked_by);
     return describeReport(truck);
   });
   const savedFiles = createSavedFilesSection(name);
