@@ -39,7 +39,8 @@ def write_configuration(testbed: Testbed) -> str:
 
 def measure_groups(testbed: Testbed, truck_count: int) -> None:
     trucks = generate_healthy_trucks(truck_count)
-    server = start_fleet(testbed, trucks, 3).servers[0]
+    tier = start_fleet(testbed, trucks, 3)
+    server = tier.servers[0]
 
     def label_fleet() -> None:
         for depot in range(DEPOT_COUNT):
@@ -48,12 +49,15 @@ def measure_groups(testbed: Testbed, truck_count: int) -> None:
 
     report_seconds(f"fleet label, {truck_count} trucks in {DEPOT_COUNT} commands", label_fleet, 1)
     path = write_configuration(testbed)
+    tier.send_files([Path(path)], trucks[1].name)
     for command, *arguments in (
             ["fleet label", "--truck", trucks[0].name, "model=x"],
             ["fleet configure", "--selector", "depot=d1", "--percent", "5", path],
             ["fleet groups"], ["fleet status", "--selector", "model=x"],
             ["fleet status", "--selector", "depot=d1"], ["fleet status", "--selector", "region=r1"],
-            ["fleet status"], ["request", "--selector", "depot=d1", "camera/*"]):
+            ["fleet status"], ["fleet status", "--json"], ["status"],
+            ["request", "--selector", "depot=d1", "camera/*"], ["fleet requests"],
+            ["get", "--selector", "depot=d1", "--output-dir", str(testbed.make_path("output"))]):
         report_seconds(f"{command} {' '.join(arguments)}, {truck_count} trucks",
                        functools.partial(run_admin, server, command, *arguments), 3)
 
@@ -95,15 +99,19 @@ def measure_documents(testbed: Testbed, truck_count: int) -> None:
     print(*(line for line in status.splitlines() if line.startswith("VmRSS")))
 
 
-def measure_files(testbed: Testbed, file_count: int, file_size: int) -> None:
-    tier = IngestTier(testbed, "", 3)
-    server = tier.servers[0]
-    agent = Agent(Route(testbed, server, ["--network=udp", "--server", ",".join(tier.addresses)]))
+def start_paused_agent(tier: IngestTier, file_count: int, file_size: int) -> Agent:
+    agent = Agent(Route(tier.testbed, tier.servers[0],
+                        ["--network=udp", "--server", ",".join(tier.addresses)]))
     agent.start()
     agent.run_control("pause")
     for index in range(file_count):
         (agent.spool / f"{index:06}").write_bytes(random.randbytes(file_size))
-    suffix = f"{file_count} files of {file_size} bytes"
+    wait_until(lambda: agent.run_control()["backlog_file_count"] == file_count, "the scan")
+    return agent
+
+
+def measure_submissions(testbed: Testbed, file_count: int) -> None:
+    agent = start_paused_agent(IngestTier(testbed, "", 3), file_count, 2000)
 
     def call_agent(command: str, *arguments: object) -> int:
         return testbed.run_haul("agent", command, "--state-dir", agent.state_directory,
@@ -114,11 +122,20 @@ def measure_files(testbed: Testbed, file_count: int, file_size: int) -> None:
         path.write_bytes(b"content")
         assert call_agent("submit", path, "--label", "trip=T-991") == 0
 
-    wait_until(lambda: agent.run_control()["backlog_file_count"] == file_count, "the scan")
-    report_seconds(f"agent submit, {suffix}", submit_file)
-    report_seconds(f"agent drain while paused, {suffix}", lambda: call_agent("drain"), 3)
+    report_seconds(f"agent submit, {file_count} files", submit_file)
+    report_seconds(f"agent drain while paused, {file_count} files", lambda: call_agent("drain"), 3)
+
+
+def measure_files(testbed: Testbed, file_count: int, file_size: int) -> None:
+    tier = IngestTier(testbed, "", 3)
+    server = tier.servers[0]
+    agent = start_paused_agent(tier, file_count, file_size)
     agent.run_control("resume")
     agent.wait_until_empty(900)
+    suffix = f"{file_count} files of {file_size} bytes"
+    for arguments in (["--json"], ["--label", "trip=T-991"]):
+        report_seconds(f"list {' '.join(arguments)}, {suffix}",
+                       functools.partial(run_admin, server, "list", *arguments), 3)
 
     directory, config_path = testbed.make_path("output"), testbed.make_path("curl.config")
     port = server.admin_address.split(":")[1]
@@ -152,6 +169,7 @@ def main() -> None:
     measurements = {
         "groups": functools.partial(measure_groups, truck_count=120_000),
         "documents": functools.partial(measure_documents, truck_count=250_000),
+        "submissions": functools.partial(measure_submissions, file_count=100_000),
         "small-files": functools.partial(measure_files, file_count=100_000, file_size=2000),
         "clips": functools.partial(measure_files, file_count=50, file_size=30_000_000)}
     parser = argparse.ArgumentParser(description=__doc__)
