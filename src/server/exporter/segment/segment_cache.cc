@@ -2,6 +2,8 @@
 
 #include <algorithm>
 #include <iterator>
+#include <tuple>
+#include <type_traits>
 
 #include <spdlog/spdlog.h>
 
@@ -11,9 +13,33 @@ namespace haul::exporter {
 namespace {
 
 constexpr std::size_t kMaxCacheBytes = 256 * kMebibyte;
-// The memory of decoded values, over their encoded size.
-constexpr std::size_t kDecodedSizeFactor = 3;
 constexpr std::size_t kPartOverheadBytes = 512;
+
+// What `value` has allocated. Its encoded size is no measure of that, since the encoding omits
+// empty fields, and an anonymous entry has almost no others.
+template <typename Value>
+std::size_t count_heap_bytes(const Value& value) {
+  if constexpr (std::is_trivially_copyable_v<Value>) {
+    return 0;
+  } else if constexpr (tagged::ByteString<Value>) {
+    return value.capacity();
+  } else if constexpr (tagged::kIsInstance<Value, std::optional>) {
+    return value ? count_heap_bytes(*value) : 0;
+  } else if constexpr (tagged::Repeated<Value>) {
+    std::size_t byte_count = value.capacity() * sizeof(typename Value::value_type);
+    for (const auto& element : value) byte_count += count_heap_bytes(element);
+    return byte_count;
+  } else {
+    return std::apply([](const auto&... fields) { return (count_heap_bytes(fields) + ...); },
+                      value.tie_fields());
+  }
+}
+
+template <typename Part, typename Value>
+Part make_part(Value value) {
+  const std::size_t byte_count = sizeof(Value) + count_heap_bytes(value);
+  return {std::make_shared<const Value>(std::move(value)), byte_count};
+}
 
 template <typename Value>
 std::optional<Value> decode_range(const SegmentRange& range, Bytes bytes) {
@@ -49,8 +75,7 @@ void SegmentCache::load_root(const std::string& truck, std::uint64_t number,
     const std::optional<Bytes> content = unseal_content(object);
     std::optional<RootObject> root = content ? decode_tagged<RootObject>(*content) : std::nullopt;
     if (!root || root->truck != truck || root->summary.number != number) return std::nullopt;
-    return Part{std::make_shared<const RootObject>(std::move(*root)),
-                content->size() * kDecodedSizeFactor};
+    return make_part<Part>(std::move(*root));
   };
   load_part({make_root_object_key(get_layout(), truck, number), 0}, kMaxCatalogObjectSize, 0,
             decode_root, cast_part<RootObject, Part>(std::move(callback)));
@@ -60,11 +85,9 @@ template <typename Value>
 void SegmentCache::load_range(const std::string& truck, const SegmentReference& segment,
                               const SegmentRange& range, Callback<Pointer<Value>> callback) {
   const auto decode_value = [range](Bytes bytes) -> std::optional<Part> {
-    const std::optional<Buffer> content = decompress_range(range, bytes);
-    std::optional<Value> value = content ? decode_tagged<Value>(Bytes(*content)) : std::nullopt;
+    std::optional<Value> value = decode_range<Value>(range, bytes);
     if (!value) return std::nullopt;
-    return Part{std::make_shared<const Value>(std::move(*value)),
-                content->size() * kDecodedSizeFactor};
+    return make_part<Part>(std::move(*value));
   };
   load_part({make_segment_key(get_layout(), truck, segment), range.offset}, range.size,
             range.offset + segment.index.offset + segment.index.size, decode_value,

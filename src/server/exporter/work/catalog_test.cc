@@ -5,6 +5,7 @@
 #include <gtest/gtest.h>
 
 #include "server/exporter/segment/checkpoint.h"
+#include "server/exporter/segment/segment_format.h"
 #include "server/exporter/testing/exporter_fixture.h"
 
 namespace haul::exporter {
@@ -164,6 +165,22 @@ TEST_F(CatalogTest, ListingsOfManySegmentsAreCompleteAndReadOnlyMatchingBlocks) 
             select_keys([](const auto& key, auto) { return key.name[0] == '1'; }));
   const VersionKey key = std::next(end_seconds.begin(), 4000)->first;
   EXPECT_EQ(list_keys({.name = key.name}), std::vector{key});
+}
+
+TEST_F(CatalogTest, TheCacheLimitCoversTheDecodedEntries) {
+  constexpr std::size_t kRecordCount = 1000;
+  for (std::size_t index = 0; index < kRecordCount; ++index) store_record(std::to_string(index), 1);
+  run_for(1min);
+  const auto count_repeated_reads = [&](std::size_t max_buffer_bytes) {
+    config_.max_buffer_bytes = max_buffer_bytes;
+    restart_server();
+    EXPECT_EQ(list_keys({.limit = kRecordCount}).size(), kRecordCount);
+    read_counts_.clear();
+    EXPECT_EQ(list_keys({.limit = kRecordCount}).size(), kRecordCount);
+    return count_reads("/segments/");
+  };
+  EXPECT_EQ(count_repeated_reads(2 * kRecordCount * sizeof(SegmentEntry)), 0U);
+  EXPECT_GT(count_repeated_reads(kRecordCount * sizeof(SegmentEntry)), 0U);
 }
 
 TEST_F(CatalogTest, AReaderOfAnOldRootContinuesFromTheLatest) {
