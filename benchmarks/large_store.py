@@ -1,7 +1,7 @@
 #!/usr/bin/env python3
-"""Times start-up, `list`, `get` and export of a real server with many stored uploads.
+"""Times start-up, `list`, `get`, uploads and export of a real server with many stored uploads.
 
-Prints one JSON line. See journal/figures-0.1.1.md.
+Prints one JSON line. See journal/figures-0.1.1.md and journal/scale-0.3.md.
 """
 
 import argparse
@@ -19,8 +19,9 @@ from harness.export_targets import DirectoryTarget, S3Target  # noqa: E402
 from harness.ingest_tier import IngestTier  # noqa: E402
 from harness.processes import Event  # noqa: E402
 from harness.testbed import Testbed, get_default_binary  # noqa: E402
+from measured_load import measure_load  # noqa: E402
 
-TRUCK_COUNT = 300
+LIST_TIMEOUT_S = 1800
 
 
 def measure_seconds(operation: Callable[[], object]) -> float:
@@ -35,7 +36,7 @@ def measure_queries(tier: IngestTier) -> Event:
     def run_command(command: str, *arguments: object) -> None:
         process = tier.testbed.start_haul(command, *server.get_admin_arguments(), *arguments,
                                           stdout=subprocess.DEVNULL)
-        assert process.wait() == 0, process.describe()
+        assert process.wait(LIST_TIMEOUT_S) == 0, process.describe()
 
     tier.kill()
     return {
@@ -45,6 +46,19 @@ def measure_queries(tier: IngestTier) -> Event:
             lambda: run_command("get", "--truck", "truck-0", "camera/000000001.bin")),
         "list_truck_s": measure_seconds(lambda: run_command("list", "--truck", "truck-0")),
         "list_s": measure_seconds(lambda: run_command("list", "--json"))}
+
+
+def measure_uploads(tier: IngestTier, options: argparse.Namespace, size_scale: float) -> Event:
+    """The generator's trucks are those of the stored uploads."""
+    server, testbed = tier.servers[0], tier.testbed
+    return {"size_scale": size_scale} | measure_load(
+        testbed, [server.process.pid], options.load_seconds, "--network", "udp",
+        "--server", server.address, "--ca-dir", testbed.authority_directory,
+        "--admin", server.admin_address,
+        "--operator-credentials", testbed.get_credentials("operator"),
+        "--trucks", options.trucks, "--connections", options.trucks, "--truck-prefix", "truck-",
+        "--subscribe", "--threads", options.threads, "--file-rate", options.file_rate,
+        "--size-scale", size_scale)
 
 
 def measure_export(tier: IngestTier, options: argparse.Namespace) -> Event:
@@ -69,6 +83,12 @@ def main() -> None:
     parser = argparse.ArgumentParser(description=__doc__)
     parser.add_argument("--file-count", type=int, default=1_000_000)
     parser.add_argument("--file-size", type=int, default=1000)
+    parser.add_argument("--trucks", type=int, default=300)
+    parser.add_argument("--size-scales", nargs="+", type=float, default=[],
+                        help="one run of `haul load` for each, with this factor on its file sizes")
+    parser.add_argument("--file-rate", type=float, default=87, help="of those runs, per second")
+    parser.add_argument("--load-seconds", type=float, default=10)
+    parser.add_argument("--threads", type=int, default=1, help="of the server and of the generator")
     parser.add_argument("--target", choices=["directory", "s3"], default="directory")
     parser.add_argument("--export-directory", type=Path, default=Path("/dev/shm"))
     parser.add_argument("--export-seconds", type=float, default=10)
@@ -79,12 +99,16 @@ def main() -> None:
         data_directory = testbed.make_path("data")
         fill_s = measure_seconds(lambda: subprocess.run(
             [get_default_binary().with_name("storage_benchmark"), data_directory, "seconds=3600",
-             f"upload_count={TRUCK_COUNT}", f"file_count={options.file_count}",
+             f"upload_count={options.trucks}", f"file_count={options.file_count}",
              f"file_size={options.file_size}"], check=True, stdout=subprocess.DEVNULL))
         index_size = sum(path.stat().st_size for path in data_directory.glob("index-*"))
         tier = IngestTier(testbed, "", data_directory=data_directory)
+        server_arguments = tier.servers[0].arguments
+        server_arguments[server_arguments.index("--threads") + 1] = options.threads
         print(json.dumps({"files": options.file_count, "size": options.file_size, "fill_s": fill_s,
                           "index_mb": index_size // 10**6, **measure_queries(tier),
+                          "uploads": [measure_uploads(tier, options, size_scale)
+                                      for size_scale in options.size_scales],
                           **measure_export(tier, options)}))
 
 

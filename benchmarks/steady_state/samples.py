@@ -88,10 +88,13 @@ def list_objects(archive: S3Target) -> dict[str, int]:
 
 
 def summarize_objects(sizes: Mapping[str, int]) -> dict[str, object]:
+    """The catalog's roots are never deleted (models/root.m), so their count is not judged."""
     internal_counts = collections.Counter(
-        key.split("/")[1] for key in sizes if key.startswith(INTERNAL_PREFIX))
+        "roots" if "/roots/" in key else key.split("/")[1]
+        for key in sizes if key.startswith(INTERNAL_PREFIX))
     return {"file_object_count": len(sizes) - internal_counts.total(),
-            "internal_object_count": internal_counts.total(), "internal_counts": internal_counts,
+            "internal_object_count": internal_counts.total() - internal_counts["roots"],
+            "internal_counts": internal_counts,
             "internal_bytes": sum(size for key, size in sizes.items()
                                   if key.startswith(INTERNAL_PREFIX)),
             "archive_bytes": sum(sizes.values())}
