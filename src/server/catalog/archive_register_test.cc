@@ -52,7 +52,7 @@ TEST(ArchiveRegisterTest, RoundEndsOnlyWithEveryPassOfThatRoundAndMap) {
   EXPECT_EQ(advance_with(passed), (ArchiveRegister{1, kNew, true, {1, RoundState::kPassed}}));
 }
 
-TEST(ArchiveRegisterTest, MoveNeedsEveryMemberAndOutranksEachRegister) {
+TEST(ArchiveRegisterTest, MoveNeedsEveryMemberAndSupersedesEachRegister) {
   std::vector<MemberReport> members{{"a", ArchiveReport{{0, kOld, true}, kNew}}, {"b"}};
   EXPECT_FALSE(plan_move(members));
   members[1].report = ArchiveReport{{3, kOld, true}, kOld};

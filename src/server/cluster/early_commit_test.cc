@@ -68,7 +68,7 @@ TEST_F(SevenServerTest, AnAgentIsToldToTakeANewEpoch) {
   cluster_.run_for(2s);
   const WriterLog& log = cluster_.get_log(writer);
   ASSERT_TRUE(log.opened && log.failure);
-  EXPECT_EQ(log.opened->outranking_epoch, Ordinal::kMaxEpoch);
+  EXPECT_EQ(log.opened->superseding_epoch, Ordinal::kMaxEpoch);
   EXPECT_TRUE(log.failure->should_reopen);
 }
 

@@ -256,7 +256,7 @@ NodeStatus Node::get_status(TimePoint now) const {
     status.repair_failure = std::move(failure);
   }
   components.health.describe_health(status);
-  status.is_blank = components.metadata.is_blank();
+  status.is_uninitialized = components.metadata.is_uninitialized();
   status.has_lost_data = components.restoration.has_lost_data();
   status.counters.sent_frame_count = components.context.links.get_sent_frame_count();
   status.counters.redirection_count = components.router.get_redirection_count();

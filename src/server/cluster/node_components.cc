@@ -101,7 +101,7 @@ void Node::Components::adopt_map(const ClusterMap& map) {
 
 void Node::Components::update_resumable_state() {
   const bool is_resumable =
-      context.recovery.is_checked() && !metadata.is_blank() && !context.config.is_single;
+      context.recovery.is_checked() && !metadata.is_uninitialized() && !context.config.is_single;
   const std::tuple inputs(context.get_map_version(), catch_up_state.get_stale_partition_count(),
                           is_resumable, voter.is_recovered());
   if (std::exchange(resumable_state_inputs_, inputs) == inputs) return;
@@ -141,12 +141,12 @@ void Node::Components::update_condition() {
     manifest_cursors.load_cursors();
     if (!context.config.is_single) restart_exchanges();
   }
-  if (has_read_latest_map_ && !metadata.is_blank()) catch_up_state.confirm_map();
+  if (has_read_latest_map_ && !metadata.is_uninitialized()) catch_up_state.confirm_map();
   condition.is_map_durable |= context.placement && metadata.is_durable();
   condition.is_recovered_voter = voter.is_recovered();
   if (condition.is_map_durable) catch_up_state.note_map_holder(context.self, voter.is_recovered());
-  if (!catch_up_state.are_blank_replicas_permitted() && may_trust_map()) {
-    catch_up_state.permit_blank_replicas();
+  if (!catch_up_state.are_uninitialized_replicas_permitted() && may_trust_map()) {
+    catch_up_state.permit_uninitialized_replicas();
   }
   condition.is_rebuild_local = !context.recovery.is_rebuild_requested();
   condition.is_caught_up = catch_up_state.is_caught_up();
@@ -163,10 +163,10 @@ void Node::Components::update_condition() {
   }
 }
 
-// A blank disk has no earlier map with which to compare. If members were appended to a static one,
-// the partitions of the new servers belong to members that refuse it.
+// An uninitialized disk has no earlier map with which to compare. If members were appended to a
+// static one, the partitions of the new servers belong to members that refuse it.
 bool Node::Components::may_trust_map() const {
-  if (context.config.is_single || !metadata.is_blank()) return true;
+  if (context.config.is_single || !metadata.is_uninitialized()) return true;
   if (!context.placement || !catch_up_state.has_majority()) return false;
   return std::ranges::all_of(context.placement->get_map().servers, [&](const ServerEntry& server) {
     const ServerId id = compute_server_id(server.name);
@@ -377,7 +377,7 @@ std::string Node::Components::find_unready_cause() const {
            "ones, or declare them lost";
   }
   if (!catch_up_state.is_start_confirmed() && context.counters.map_conflict_count == 0 &&
-      context.counters.foreign_frame_count == 0 && !metadata.is_blank()) {
+      context.counters.foreign_frame_count == 0 && !metadata.is_uninitialized()) {
     return "catching up: too few members have confirmed the map; start the missing ones, or "
            "declare them lost";
   }
@@ -385,7 +385,7 @@ std::string Node::Components::find_unready_cause() const {
     return fmt::format(
         "catching up: {} of {} partitions need an answer from another replica{}{}{}",
         catch_up_state.get_stale_partition_count(), catch_up_state.get_own_partitions().size(),
-        catch_up_state.are_blank_replicas_permitted()
+        catch_up_state.are_uninitialized_replicas_permitted()
             ? ""
             : "; an empty disk needs most members, and none with another map",
         context.counters.map_conflict_count > 0 ? "; a peer has a conflicting map" : "",

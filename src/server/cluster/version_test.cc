@@ -98,15 +98,15 @@ TEST_F(VersionTest, SendAndAgentOvertakeEachOther) {
 
 TEST_F(VersionTest, AgentLearnsOfAHigherEpochOnlyUnderTheSameName) {
   ASSERT_TRUE(cluster_.upload_file(0, first_, Ordinal::create(2, 1).value()).is_completed);
-  const auto find_outranking_epoch = [&](const TestFile& file) {
+  const auto find_superseding_epoch = [&](const TestFile& file) {
     const ingest::WriterId writer = cluster_.send_request(
         1, ingest::OpenRequest{
                .key = file.key, .ordinal = cluster_.take_ordinal(), .checks_order = true});
     cluster_.run_for(1s);
-    return cluster_.get_log(writer).opened.value().outranking_epoch;
+    return cluster_.get_log(writer).opened.value().superseding_epoch;
   };
-  EXPECT_EQ(find_outranking_epoch(second_), 2U);
-  EXPECT_EQ(find_outranking_epoch(make_test_file("other", 10)), 0U);
+  EXPECT_EQ(find_superseding_epoch(second_), 2U);
+  EXPECT_EQ(find_superseding_epoch(make_test_file("other", 10)), 0U);
 }
 
 TEST_F(VersionTest, AttemptThatCommitsLateDoesNotBecomeTheLatest) {

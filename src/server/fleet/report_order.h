@@ -9,7 +9,7 @@
 namespace haul::fleet {
 
 // Orders dates. One that is far ahead of `now_ms` would hide every later one, so every plausible
-// date outranks it.
+// date supersedes it.
 std::pair<bool, std::int64_t> rank_date(std::int64_t time_ms, std::int64_t now_ms);
 
 struct ReportRank {

@@ -136,7 +136,7 @@ void Backend::save_marker() {
   // Until the refill has ended, the marker is the only record that this directory held data.
   if (!is_single_ && node_config_.previous_cluster_id) {
     const cluster::NodeStatus status = cluster_->get_node().get_status();
-    if (status.is_blank) return;
+    if (status.is_uninitialized) return;
     if (!status.has_lost_data) marker_.forget_lost_store();
   }
   disk_->submit(

@@ -16,7 +16,7 @@ upload::ServerConfig make_pool_config(std::uint32_t index, const StartupSettings
           .max_reassembly_bytes = startup.divide_among_shards(startup.get_reassembly_memory()),
           .open_credit_budget =
               startup.divide_among_shards(compute_open_credit_budget(startup.memory_limit)),
-          .crowded_session_count = startup.max_connection_count * 7 / 8};
+          .high_load_session_count = startup.max_connection_count * 7 / 8};
 }
 
 }  // namespace

@@ -139,7 +139,7 @@ RemovalIntent merge_intents(const RemovalIntent& left, const RemovalIntent& righ
           std::max(left.retained_attempt, right.retained_attempt)};
 }
 
-// At equal revisions, a hold outranks its release.
+// At equal revisions, a hold supersedes its release.
 PolicyState merge_policies(const PolicyState& left, const PolicyState& right) {
   PolicyState merged =
       std::tie(left.revision, left.content) < std::tie(right.revision, right.content) ? right

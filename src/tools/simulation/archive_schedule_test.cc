@@ -185,7 +185,7 @@ TEST_F(ArchiveScheduleTest, RestartsAndRollingRebootsDoNotWaitForTheArchive) {
 }
 
 // The counterexample of models/rebuild.m without UNCHECKED_REFUSES_GRANTS.
-TEST_F(ArchiveScheduleTest, SendToOldHostsOutranksTheVersionOfAnAgentOnOtherHosts) {
+TEST_F(ArchiveScheduleTest, SendToOldHostsSupersedesTheVersionOfAnAgentOnOtherHosts) {
   const SimulatedCluster::Backup backup = cluster_.back_up_all_disks();
   spool_file(read_content(file_y_));
   ASSERT_TRUE(wait_for_uploads() && wait_for_eviction());

@@ -27,9 +27,9 @@ void EarlyCommitObserver::handle_received_frame(std::size_t sender_index,
     const auto attempt = attempts_.find({recipient_index, message.operation_id});
     if (attempt == attempts_.end()) continue;
     auto& acknowledgements = acknowledgements_[attempt->second];
-    if (status->standing.may_commit) {
-      acknowledgements[sender_index] = {status->held_size, status->standing.is_early};
-    } else if (status->standing.needs_new_epoch) {
+    if (status->eligibility.may_commit) {
+      acknowledgements[sender_index] = {status->held_size, status->eligibility.is_early};
+    } else if (status->eligibility.needs_new_epoch) {
       // The entry server asks for that epoch with an OpenedReply at offset 0.
       acknowledgements[sender_index] = {0, true};
     }

@@ -18,7 +18,7 @@ class SimulatedWebhook {
   // Half of the failed requests are received nevertheless.
   void set_failure_probability(double probability) { failure_probability_ = probability; }
   // The completion has its own event. With a random id, another one of its version suffices if that
-  // outranks the same versions of the name.
+  // supersedes the same versions of the name.
   [[nodiscard]] bool has_event(const upload::VersionKey& key, upload::Ordinal ordinal) const;
   [[nodiscard]] std::size_t get_event_count() const { return event_ids_.size(); }
 

@@ -34,7 +34,7 @@ Bytes get_packet(const tpacket3_hdr& header) {
 }
 
 // Returns the frame after the last one. Frames that waited in the ring have left the cache, and so
-// have the connections of a crowded server.
+// have the connections of a server under high load.
 const std::uint8_t* deliver_frames(const std::uint8_t* frame, std::size_t count,
                                    const ShardInput& input) {
   std::array<const tpacket3_hdr*, kGroupSize> headers;

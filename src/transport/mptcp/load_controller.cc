@@ -9,8 +9,8 @@ namespace {
 
 // Per interval: 240 Mbit/s, or a fifth of that from many connections.
 constexpr std::uint64_t kBusyPacketCount = 2000;
-constexpr std::uint64_t kCrowdedBusyPacketCount = 400;
-constexpr std::size_t kCrowdedConnectionCount = 64;
+constexpr std::uint64_t kHighLoadBusyPacketCount = 400;
+constexpr std::size_t kHighLoadConnectionCount = 64;
 // Sending an ACK costs three times as much as receiving a segment, so a busy endpoint sends fewer.
 // A sender that needs one sooner sets PSH.
 constexpr tcp::AckPolicy kBusyAckPolicy{
@@ -33,7 +33,7 @@ constexpr std::size_t kMaxLimitedWindowSize = 256 * kKibibyte;
 
 void LoadController::record_input_delay(Duration delay, std::size_t sending_count) {
   min_delay_ = std::min(delay, min_delay_.value_or(delay));
-  if (sending_count < kCrowdedConnectionCount) return;
+  if (sending_count < kHighLoadConnectionCount) return;
   has_many_senders_ = true;
   min_window_size_ = std::max(kMinTotalWindowSize / sending_count, kMinWindowSize);
   if (delay > kCriticalInputDelay) max_window_size_ = min_window_size_;
@@ -41,13 +41,14 @@ void LoadController::record_input_delay(Duration delay, std::size_t sending_coun
 
 void LoadController::finish_interval(std::uint64_t packet_count, std::size_t connection_count) {
   const std::uint64_t count = packet_count - std::exchange(packet_count_, packet_count);
-  const bool is_crowded = connection_count >= kCrowdedConnectionCount;
-  is_busy_ = is_always_busy_ || count >= (is_crowded ? kCrowdedBusyPacketCount : kBusyPacketCount);
+  const bool is_high_load = connection_count >= kHighLoadConnectionCount;
+  is_busy_ =
+      is_always_busy_ || count >= (is_high_load ? kHighLoadBusyPacketCount : kBusyPacketCount);
   ack_policy_ = is_busy_ ? kBusyAckPolicy : tcp::AckPolicy{};
 
   const Duration backlog_delay = std::exchange(min_delay_, std::nullopt).value_or(0s);
   backlog_interval_count_ =
-      is_crowded && backlog_delay > kCriticalInputDelay ? backlog_interval_count_ + 1 : 0;
+      is_high_load && backlog_delay > kCriticalInputDelay ? backlog_interval_count_ + 1 : 0;
   const Duration delay = std::exchange(has_many_senders_, false) ? backlog_delay : 0s;
   if (delay > kTargetInputDelay) {
     max_window_size_ =

@@ -166,7 +166,7 @@ Expected<std::optional<Opened>> Opening::check_opening(TimePoint now, Upload& up
   if (upload.needs_order_check()) {
     // A stored Seal under a random id is this file's own, whose completion may precede the others.
     const bool is_saved = opened_.seal && !is_content_addressed_;
-    upload.is_order_checked = upload.source->check_order(is_saved ? 0 : opened_.outranking_epoch);
+    upload.is_order_checked = upload.source->check_order(is_saved ? 0 : opened_.superseding_epoch);
   }
   upload.sent_offset = std::max(upload.sent_offset, opened_.resume_offset);
   upload.received_offset = std::max(upload.received_offset, opened_.resume_offset);

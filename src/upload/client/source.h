@@ -36,7 +36,7 @@ struct SourceDescription {
   bool opens_at_once = false;
   Rank rank = Rank::kNormal;
   // The Seal waits for Source::check_order() and for a commit of the attempt, so that any later
-  // writer of the name sees the attempt and outranks it. See models/order.m.
+  // writer of the name sees the attempt and supersedes it. See models/order.m.
   bool checks_order = false;
   Labels labels;
   // Its bytes cannot be sent again after a failure, so only the deadline ends a temporary one.
@@ -74,9 +74,9 @@ class Source {
 
   // A server has a Seal for this id, so no offset is reported until the source has given its own.
   virtual void handle_stored_seal() {}
-  // See ingest::OpenedReply::outranking_epoch. After a result of false the attempt gets no Seal,
+  // See ingest::OpenedReply::superseding_epoch. After a result of false the attempt gets no Seal,
   // and the owner must queue the source again with a higher ordinal.
-  virtual bool check_order(std::uint64_t /*outranking_epoch*/) { return true; }
+  virtual bool check_order(std::uint64_t /*superseding_epoch*/) { return true; }
   // A read at `offset` is expected soon. Precondition: offset < get_available_size().
   virtual void prefetch(std::uint64_t /*offset*/) {}
   // The server has received the bytes below `offset`; only its failure makes them needed again.

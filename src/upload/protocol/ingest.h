@@ -47,8 +47,8 @@ struct OpenRequest {
   std::int64_t modification_time_ns = 0;  // Since 1970.
   // The highest offset that the truck was told. It only counts bytes that have been lost.
   std::uint64_t known_committed_offset = 0;
-  // Asks for OpenedReply::outranking_epoch. With an expected_size of 0, that reply also follows the
-  // commit of the attempt.
+  // Asks for OpenedReply::superseding_epoch. With an expected_size of 0, that reply also follows
+  // the commit of the attempt.
   bool checks_order = false;
   std::int64_t recording_start_ns = 0;  // 0 if unknown.
   upload::Labels labels;
@@ -98,7 +98,7 @@ struct OpenedReply {
   std::optional<upload::Seal> seal;
   std::uint64_t generation = 1;  // One more than the number of times that it was removed.
   // The highest epoch of the name's attempts, if that is above this attempt's; otherwise 0.
-  std::uint64_t outranking_epoch = 0;
+  std::uint64_t superseding_epoch = 0;
   // Bytes beyond resume_offset are only unavailable for now, so a later open may resume after them.
   bool may_restore_prefix = false;
 };

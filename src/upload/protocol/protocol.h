@@ -244,10 +244,10 @@ struct Opened {
   std::optional<Seal> seal;      // Of an earlier attempt.
   std::uint64_t generation = 1;  // One more than the number of times that the version was removed.
   // See ingest::OpenedReply.
-  std::uint64_t outranking_epoch = 0;
+  std::uint64_t superseding_epoch = 0;
   bool may_restore_prefix = false;
   HAUL_FIELDS(handle, reassembler_id, committed_offset, resume_offset, resume_state, seal,
-              generation, outranking_epoch, may_restore_prefix)
+              generation, superseding_epoch, may_restore_prefix)
 };
 
 struct Committed {

@@ -109,9 +109,9 @@ class PoolTable::Implementation {
     // The oldest is the most likely to be dead, and refusing the newest could lock the truck out.
     const std::size_t limit = context_.config.max_truck_connection_count;
     const bool is_pool_full = pool->get_session_count() > limit;
-    const bool is_crowded =
-        memberships_.size() + start.other_session_count >= context_.config.crowded_session_count;
-    if (!is_pool_full && (!is_crowded || truck.sessions.size() <= limit)) return;
+    const bool is_high_load =
+        memberships_.size() + start.other_session_count >= context_.config.high_load_session_count;
+    if (!is_pool_full && (!is_high_load || truck.sessions.size() <= limit)) return;
     const SessionId oldest_id =
         is_pool_full ? pool->get_oldest_session() : truck.sessions.begin()->second;
     context_.output_sink(

@@ -43,9 +43,9 @@ struct ServerConfig {
   std::size_t min_admitted_pool_count = 128;
   std::size_t max_admitted_pool_count = SIZE_MAX;
   // A further connection ends the oldest of its pool. It ends the oldest of its truck only while
-  // there are `crowded_session_count` in all, since a load generator may use a single identity.
+  // there are `high_load_session_count` in all, since a load generator may use a single identity.
   std::size_t max_truck_connection_count = 64;
-  std::size_t crowded_session_count = 200'000;
+  std::size_t high_load_session_count = 200'000;
   // An upload that neither grows nor waits for storage for this long is closed.
   Duration idle_upload_timeout = 70s;
   // For the incomplete documents from trucks.

@@ -302,7 +302,7 @@ TEST_F(ServerTest, ClosesAnIdleUploadAndFreesItsCredit) {
 
 TEST_F(ServerTest, EndsTheOldestOfTooManyConnectionsOfOneTruck) {
   server_config_.max_truck_connection_count = 2;
-  server_config_.crowded_session_count = 5;
+  server_config_.high_load_session_count = 5;
   start_one_path();
   for (int count = 0; count < 3; ++count) EXPECT_EQ(send_messages({}), "");
   EXPECT_THAT(sessions_[0]->get_failure().value_or(ConnectionFailure{}).error.message,

@@ -133,7 +133,7 @@ UploadReply ServerUpload::handle_reply(const ingest::IngestReply& reply, Request
                .resume_state = opened->resume_offset > 0 ? opened->resume_state : std::nullopt,
                .seal = opened->seal,
                .generation = opened->generation,
-               .outranking_epoch = opened->outranking_epoch,
+               .superseding_epoch = opened->superseding_epoch,
                .may_restore_prefix = opened->may_restore_prefix};
     skip_to(opened->resume_offset);
     return opened_;

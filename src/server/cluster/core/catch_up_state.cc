@@ -5,8 +5,8 @@
 namespace haul::cluster {
 namespace {
 
-bool has_verified_history(const SourceStanding* source, PartitionIndex index) {
-  return source != nullptr && !source->is_blank && !source->may_lack_history &&
+bool has_verified_history(const SourceStatus* source, PartitionIndex index) {
+  return source != nullptr && !source->is_uninitialized && !source->may_lack_history &&
          !std::ranges::binary_search(source->unfilled_partitions, index);
 }
 
@@ -64,8 +64,8 @@ std::vector<ServerId> CatchUpState::adopt_placement(std::shared_ptr<const Placem
   return {restarted_peers.begin(), restarted_peers.end()};
 }
 
-void CatchUpState::permit_blank_replicas() {
-  are_blank_replicas_permitted_ = true;
+void CatchUpState::permit_uninitialized_replicas() {
+  are_uninitialized_replicas_permitted_ = true;
   update_partitions();
 }
 
@@ -137,7 +137,7 @@ void CatchUpState::note_witness(ServerId peer) {
   witnessed_epochs_.try_emplace(peer, placement_->get_map().epoch);
 }
 
-void CatchUpState::note_merge(ServerId peer, SourceStanding source) {
+void CatchUpState::note_merge(ServerId peer, SourceStatus source) {
   const auto entry = peers_.find(peer);
   if (entry == peers_.end()) return;
   entry->second.merge = std::move(source);
@@ -187,8 +187,8 @@ void CatchUpState::update_partitions() {
 void CatchUpState::update_partition(PartitionIndex index) {
   if (is_current(index) || !is_recovered(index)) return;
   const ReplicaSet& replicas = placement_->get_partitions()[index];
-  const bool lacks_history = has_only_blank_sources(replicas);
-  if (lacks_history && !are_blank_replicas_permitted_) return;
+  const bool lacks_history = has_only_uninitialized_sources(replicas);
+  if (lacks_history && !are_uninitialized_replicas_permitted_) return;
   if (!replicas.is_gaining(self_)) {
     // It has missed the handoff that gave it the partition, or has just started.
     if (!has_merged_all(replicas, replicas.servers)) return;
@@ -212,7 +212,7 @@ void CatchUpState::update_partition(PartitionIndex index) {
 std::size_t CatchUpState::count_verified_sources(PartitionIndex index, bool is_checked) const {
   const ReplicaSet& replicas = placement_->get_partitions()[index];
   return std::ranges::count_if(replicas.list_sources(), [&](ServerId source) {
-    const SourceStanding* merge = find_merge(source);
+    const SourceStatus* merge = find_merge(source);
     return has_verified_history(merge, index) && merge->needs_archive_check != is_checked;
   });
 }
@@ -233,17 +233,17 @@ bool CatchUpState::has_only_unverified_sources(PartitionIndex index) const {
   });
 }
 
-bool CatchUpState::has_only_blank_sources(const ReplicaSet& replicas) const {
+bool CatchUpState::has_only_uninitialized_sources(const ReplicaSet& replicas) const {
   return std::ranges::all_of(replicas.list_sources(), [&](ServerId source) {
-    const SourceStanding* merge = find_merge(source);
-    return merge == nullptr || merge->is_blank;
+    const SourceStatus* merge = find_merge(source);
+    return merge == nullptr || merge->is_uninitialized;
   });
 }
 
-const SourceStanding* CatchUpState::find_merge(ServerId peer) const {
+const SourceStatus* CatchUpState::find_merge(ServerId peer) const {
   const auto entry = peers_.find(peer);
   if (entry == peers_.end()) return nullptr;
-  const std::optional<SourceStanding>& merge = entry->second.merge;
+  const std::optional<SourceStatus>& merge = entry->second.merge;
   return merge ? &*merge : nullptr;
 }
 
@@ -258,7 +258,7 @@ bool CatchUpState::has_merged_all(const ReplicaSet& replicas, const ServerList& 
 bool CatchUpState::has_merged_current_gainer(PartitionIndex index) const {
   const ReplicaSet& replicas = placement_->get_partitions()[index];
   return std::ranges::any_of(replicas.servers, [&](ServerId server) {
-    const SourceStanding* merge = find_merge(server);
+    const SourceStatus* merge = find_merge(server);
     return merge != nullptr && replicas.is_gaining(server) &&
            std::ranges::binary_search(merge->current_partitions, index);
   });
@@ -302,7 +302,7 @@ bool CatchUpState::has_merged_commits(PartitionIndex index, const EarlierSet& ea
   const bool has_all = has_merged_all(replicas, earlier.servers);
   ServerList sources;
   for (const ServerId server : earlier.servers) {
-    const SourceStanding* merge = find_merge(server);
+    const SourceStatus* merge = find_merge(server);
     if (server == self_ ||
         (merge != nullptr && replicas.is_source(server) &&
          (has_all || std::ranges::binary_search(merge->recovered_partitions, index)))) {
@@ -319,8 +319,8 @@ bool CatchUpState::has_merged_commits(PartitionIndex index, const EarlierSet& ea
 // the two merges.
 bool CatchUpState::are_paired(ServerId first, ServerId second) const {
   if (first == self_ || second == self_) return true;
-  const SourceStanding& first_merge = *find_merge(first);
-  const SourceStanding& second_merge = *find_merge(second);
+  const SourceStatus& first_merge = *find_merge(first);
+  const SourceStatus& second_merge = *find_merge(second);
   return find_incarnation(first_merge.incarnations, second) == second_merge.incarnation &&
          find_incarnation(second_merge.incarnations, first) == first_merge.incarnation;
 }
@@ -328,7 +328,8 @@ bool CatchUpState::are_paired(ServerId first, ServerId second) const {
 bool CatchUpState::may_commit(PartitionIndex partition) const {
   if (is_current(partition) || partitions_[partition].has_merged_earlier_sets) return true;
   const ReplicaSet& replicas = placement_->get_partitions()[partition];
-  if (!are_blank_replicas_permitted_ && has_only_blank_sources(replicas)) return false;
+  if (!are_uninitialized_replicas_permitted_ && has_only_uninitialized_sources(replicas))
+    return false;
   // An old disk may have forgotten that it refused this map. One other replica has not, nor has one
   // member of each majority. The source of maps covers a server that was wrongly declared lost.
   return replicas.contains(self_) && !replicas.is_gaining(self_) &&
@@ -362,7 +363,7 @@ std::vector<ServerId> CatchUpState::list_peers() const {
   return peers;
 }
 
-void CatchUpState::describe_partitions(ServerId peer, SourceStanding& source) const {
+void CatchUpState::describe_partitions(ServerId peer, SourceStatus& source) const {
   if (placement_->get_map().find_handoff_server() == nullptr) return;
   for (PartitionIndex index = 0; index < partitions_.size(); ++index) {
     const ReplicaSet& replicas = placement_->get_partitions()[index];

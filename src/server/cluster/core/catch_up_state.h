@@ -42,9 +42,11 @@ class CatchUpState {
   std::vector<ServerId> adopt_placement(std::shared_ptr<const Placement> placement);
   // This disk has history, and the source of maps has shown its map after this server started.
   void confirm_map() { is_map_confirmed_ = true; }
-  // Until this call, replicas that all have blank disks neither become current nor commit.
-  void permit_blank_replicas();
-  [[nodiscard]] bool are_blank_replicas_permitted() const { return are_blank_replicas_permitted_; }
+  // Until this call, replicas that all have uninitialized disks neither become current nor commit.
+  void permit_uninitialized_replicas();
+  [[nodiscard]] bool are_uninitialized_replicas_permitted() const {
+    return are_uninitialized_replicas_permitted_;
+  }
   // `server` has stored the present map.
   void note_map_holder(ServerId server, bool is_recovered_voter);
   // No earlier process of this server has committed early under a later map than it knows, and
@@ -56,7 +58,7 @@ class CatchUpState {
   void note_witness(ServerId peer);
   // All of `peer`'s changes are merged and durable, from a pass that began under the present map
   // and the present value of has_fence().
-  void note_merge(ServerId peer, SourceStanding source);
+  void note_merge(ServerId peer, SourceStatus source);
 
   // Follows the adoption of the stored map.
   void set_resumable_state(const ResumableState& state);
@@ -82,7 +84,7 @@ class CatchUpState {
   // The other sources of this server's partitions, ascending.
   [[nodiscard]] std::vector<ServerId> list_peers() const;
   // Fills in the moving partitions that `peer` is a replica of.
-  void describe_partitions(ServerId peer, SourceStanding& source) const;
+  void describe_partitions(ServerId peer, SourceStatus& source) const;
   // Sorted; those that this server is a replica of.
   [[nodiscard]] const std::vector<PartitionIndex>& get_own_partitions() const {
     return own_partitions_;
@@ -92,9 +94,9 @@ class CatchUpState {
   [[nodiscard]] bool is_gaining() const { return is_gaining_; }
   [[nodiscard]] bool has_stale_gained_partition() const;
   [[nodiscard]] bool has_stale_retained_partition() const;
-  // Some partition became current although every source of it had a blank disk.
+  // Some partition became current although every source of it had an uninitialized disk.
   [[nodiscard]] bool has_partition_without_history() const { return lacks_history_; }
-  // The same, for disks that were blank or may have been backups, and have remained so.
+  // The same, for disks that were uninitialized or may have been backups, and have remained so.
   [[nodiscard]] bool has_partition_with_unverified_history() const {
     return has_unverified_history_;
   }
@@ -138,7 +140,7 @@ class CatchUpState {
   };
 
   struct Peer {
-    std::optional<SourceStanding> merge;
+    std::optional<SourceStatus> merge;
     std::vector<PartitionIndex> partitions;  // This server's own, where the peer is a source.
   };
 
@@ -146,12 +148,12 @@ class CatchUpState {
   void update_partitions();
   void update_partition(PartitionIndex index);
   void update_unfilled_partitions();
-  [[nodiscard]] bool has_only_blank_sources(const ReplicaSet& replicas) const;
+  [[nodiscard]] bool has_only_uninitialized_sources(const ReplicaSet& replicas) const;
   [[nodiscard]] bool has_only_unverified_sources(PartitionIndex index) const;
   [[nodiscard]] bool lacks_checked_sources(PartitionIndex index) const;
   [[nodiscard]] std::size_t count_verified_sources(PartitionIndex index, bool is_checked) const;
   [[nodiscard]] bool is_stale_gain(PartitionIndex index) const;
-  [[nodiscard]] const SourceStanding* find_merge(ServerId peer) const;
+  [[nodiscard]] const SourceStatus* find_merge(ServerId peer) const;
   [[nodiscard]] bool has_merged_all(const ReplicaSet& replicas, const ServerList& servers) const;
   [[nodiscard]] bool has_merged_current_gainer(PartitionIndex index) const;
   [[nodiscard]] bool has_started_before_joining(const ReplicaSet& replicas) const;
@@ -162,7 +164,7 @@ class CatchUpState {
   ServerId self_;
   std::shared_ptr<const Placement> placement_;
   bool is_map_confirmed_ = false;
-  bool are_blank_replicas_permitted_ = false;
+  bool are_uninitialized_replicas_permitted_ = false;
   MapHolders map_holders_;
   bool had_majority_ = false;                           // For any map since this server started.
   std::map<ServerId, std::uint64_t> witnessed_epochs_;  // The lowest of each peer.

@@ -36,7 +36,7 @@ using Incarnation = std::uint64_t;
 using OperationId = std::uint64_t;
 
 // What a reply counts for in the partition that it concerns. See CatchUpState.
-struct ReplicaStanding {
+struct QuorumEligibility {
   bool is_current = false;
   bool may_commit = false;
   // Of the partition's replicas, as the sender knows them.
@@ -135,7 +135,7 @@ struct WriteStatus {
   // Both from the latest request.
   std::uint64_t request_number = 0;
   std::uint64_t sent_offset = 0;
-  ReplicaStanding standing;
+  QuorumEligibility eligibility;
   AttemptPhase phase = AttemptPhase::kOpen;
   std::uint64_t held_size = 0;              // Durable and intact, together with the attempt.
   std::uint64_t accepted_size = 0;          // Where the next chunk must start.
@@ -150,7 +150,7 @@ struct WriteStatus {
   bool is_repairing = false;       // It is fetching the requested repair_size.
   std::optional<Failure> refusal;  // Why it takes no chunk, or not the Seal.
   bool is_unrepairable = false;  // Its latest repair has shown that no source can extend its copy.
-  std::uint64_t outranking_epoch = 0;  // For `checks_order`.
+  std::uint64_t superseding_epoch = 0;  // For `checks_order`.
   bool awaits_quorum = false;   // Its object check waits for other replicas, not for the archive.
   bool is_only_fenced = false;  // In kRemoved: no tombstone covers the attempt.
   // With a refusal: it is current, has no record, and cannot look the stored id up in the segments,
@@ -162,10 +162,10 @@ struct WriteStatus {
   // The truck has moved to another entry server. A stager then asks for a chunk, once, and the
   // witness on its server reports that the chunk is not recorded yet.
   bool needs_chunk = false;
-  HAUL_FIELDS(request_number, sent_offset, standing, phase, held_size, accepted_size, released_size,
-              required_size, prefix_digest, hash_state, seal, removal_count, is_repairing, refusal,
-              appended_state, is_unrepairable, outranking_epoch, awaits_quorum, is_only_fenced,
-              is_id_unknown, is_stageable, chunk_state, needs_chunk)
+  HAUL_FIELDS(request_number, sent_offset, eligibility, phase, held_size, accepted_size,
+              released_size, required_size, prefix_digest, hash_state, seal, removal_count,
+              is_repairing, refusal, appended_state, is_unrepairable, superseding_epoch,
+              awaits_quorum, is_only_fenced, is_id_unknown, is_stageable, chunk_state, needs_chunk)
 };
 
 // The replica has read back this much of its copy. Until it has read all, it completes no attempt
@@ -207,10 +207,10 @@ struct SyncRequest {
 };
 
 struct SyncReply {
-  ReplicaStanding standing;
+  QuorumEligibility eligibility;
   std::optional<CopyStatus> copy;  // Empty if the index cannot be read.
   std::optional<Failure> failure;  // Of that read, the merge or the repair.
-  HAUL_FIELDS(standing, copy, failure)
+  HAUL_FIELDS(eligibility, copy, failure)
 };
 
 struct DeleteTarget {
@@ -245,12 +245,12 @@ struct GrantRequest {
 };
 
 struct GrantReply {
-  ReplicaStanding standing;
+  QuorumEligibility eligibility;
   upload::Ordinal ordinal;  // From the request.
   bool is_granted = false;
   upload::Ordinal highest_ordinal;  // Before the request.
   std::optional<Failure> failure;
-  HAUL_FIELDS(standing, ordinal, is_granted, highest_ordinal, failure)
+  HAUL_FIELDS(eligibility, ordinal, is_granted, highest_ordinal, failure)
 };
 
 // A position in another server's changes.
@@ -347,10 +347,10 @@ struct EpochsReply {
 };
 
 // The sender of a pass over its changes, as it was at the start of that pass.
-struct SourceStanding {
+struct SourceStatus {
   Incarnation incarnation = 0;
   std::uint64_t change_sequence = 0;
-  bool is_blank = false;  // See NodeMetadata.
+  bool is_uninitialized = false;  // See NodeMetadata.
   // Only for the partitions that a handoff moves. All are sorted.
   std::vector<PartitionIndex> recovered_partitions;
   std::vector<PartitionIndex> current_partitions;
@@ -358,8 +358,9 @@ struct SourceStanding {
   bool may_lack_history = false;                    // See RecoveryState.
   bool needs_archive_check = false;                 // The same.
   std::vector<PartitionIndex> unfilled_partitions;  // See CatchUpState.
-  HAUL_FIELDS(incarnation, change_sequence, is_blank, recovered_partitions, current_partitions,
-              incarnations, may_lack_history, needs_archive_check, unfilled_partitions)
+  HAUL_FIELDS(incarnation, change_sequence, is_uninitialized, recovered_partitions,
+              current_partitions, incarnations, may_lack_history, needs_archive_check,
+              unfilled_partitions)
 };
 
 enum class ChangesForm : std::uint8_t { kPage = 0, kDigests = 1, kSelection = 2 };
@@ -367,7 +368,7 @@ enum class ChangesForm : std::uint8_t { kPage = 0, kDigests = 1, kSelection = 2 
 struct ChangesReply {
   std::optional<VersionKey> after;  // From the request.
   bool is_refused = false;          // For now.
-  SourceStanding source;            // After the first page, only its incarnation.
+  SourceStatus source;              // After the first page, only its incarnation.
   std::vector<Change> changes;
   std::optional<VersionKey> next;
   std::vector<catalog::ManifestCursor> manifest_cursors;  // On the first page, if requested.

@@ -96,9 +96,9 @@ struct NodeStatus {
   std::vector<std::string> unreachable_servers;  // Only if there are two or more.
   // Of the cluster's partitions, those that cannot commit without them.
   std::uint64_t unavailable_partition_count = 0;
-  std::uint64_t delay_us = 0;  // See ServerHealth.
-  bool is_blank = false;       // See NodeMetadata.
-  bool has_lost_data = false;  // See IndexRestoration.
+  std::uint64_t delay_us = 0;     // See ServerHealth.
+  bool is_uninitialized = false;  // See NodeMetadata.
+  bool has_lost_data = false;     // See IndexRestoration.
 
   [[nodiscard]] bool is_caught_up() const { return map_version > 0 && stale_partition_count == 0; }
 };

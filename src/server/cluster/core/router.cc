@@ -17,9 +17,9 @@ constexpr std::size_t kSessionSampleCount = 6;
 // Its own sessions can congest a server's link, and would then congest the next one's. A server
 // that had this many times the mean, and this many more, is therefore only balanced. That lasts for
 // this many views, which is longer than its delay takes to fade.
-constexpr double kCrowdedSessionRatio = 1.25;
-constexpr double kCrowdedSessionMargin = 16;
-constexpr std::uint64_t kCrowdedViewCount = 40;
+constexpr double kHighLoadSessionRatio = 1.25;
+constexpr double kHighLoadSessionMargin = 16;
+constexpr std::uint64_t kHighLoadViewCount = 40;
 
 std::uint32_t round_count(double count) { return static_cast<std::uint32_t>(std::lround(count)); }
 
@@ -37,20 +37,21 @@ void Router::set_view(std::shared_ptr<const Placement> placement,
   departing_count_ *= kMoveDecay;
   for (auto& [server, count] : arriving_counts_) count *= kMoveDecay;
   std::erase_if(arriving_counts_, [](const auto& entry) { return entry.second < 0.1; });
-  update_crowded_servers();
+  update_high_load_servers();
 }
 
-void Router::update_crowded_servers() {
+void Router::update_high_load_servers() {
   ++view_number_;
   double session_count = 0;
   for (const auto& [server, health] : healths_) session_count += health.busy_session_count;
   const double mean_count = session_count / static_cast<double>(healths_.size());
   for (const auto& [server, health] : healths_) {
-    if (health.busy_session_count > kCrowdedSessionRatio * mean_count + kCrowdedSessionMargin) {
-      crowded_servers_[server] = view_number_ + kCrowdedViewCount;
+    if (health.busy_session_count > kHighLoadSessionRatio * mean_count + kHighLoadSessionMargin) {
+      high_load_servers_[server] = view_number_ + kHighLoadViewCount;
     }
   }
-  std::erase_if(crowded_servers_, [&](const auto& entry) { return entry.second <= view_number_; });
+  std::erase_if(high_load_servers_,
+                [&](const auto& entry) { return entry.second <= view_number_; });
 }
 
 ingest::Route Router::find_route(const std::string& truck, SessionActivity activity) {
@@ -125,7 +126,7 @@ bool Router::is_degraded_beside(ServerId server, ServerId other) const {
   const KnownHealth* health = find_health(server);
   const KnownHealth* other_health = find_health(other);
   return health != nullptr && other_health != nullptr && should_evacuate(*health, *other_health) &&
-         (health->is_failing || !crowded_servers_.contains(server));
+         (health->is_failing || !high_load_servers_.contains(server));
 }
 
 // Without an answering replica, the delay may be a fault that another server does not have.

@@ -33,7 +33,7 @@ class Router {
   [[nodiscard]] std::uint64_t get_busy_session_seconds() const;
 
  private:
-  void update_crowded_servers();
+  void update_high_load_servers();
   [[nodiscard]] const KnownHealth* find_health(ServerId server) const;
   [[nodiscard]] bool is_degraded_beside(ServerId server, ServerId other) const;
   [[nodiscard]] bool is_delay_shared(const ServerList& replicas) const;
@@ -47,7 +47,7 @@ class Router {
   std::deque<std::uint32_t> recent_session_counts_;  // This server's, by view.
   std::uint64_t view_number_ = 0;
   // The servers that recently had far more busy sessions than the mean, with the view that ends it.
-  std::map<ServerId, std::uint64_t> crowded_servers_;
+  std::map<ServerId, std::uint64_t> high_load_servers_;
   std::uint32_t redirection_budget_ = 0;
   double load_redirection_credit_ = 0;
   // The busy sessions that have moved, as far as the counts in healths_ do not show it yet.

@@ -238,17 +238,17 @@ class ListOperation final : public Operation {
       Server& server = servers_.at(replicas.servers[rank]);
       ListReply& reply = server.reply;
       if (!std::ranges::binary_search(reply.current_partitions, partition)) continue;
-      ReplicaStanding standing{.is_current = true, .may_commit = true};
+      QuorumEligibility eligibility{.is_current = true, .may_commit = true};
       for (std::size_t other = 0; other < replica_count; ++other) {
-        standing.set_incarnation(other,
-                                 find_incarnation(reply.incarnations, replicas.servers[other]));
+        eligibility.set_incarnation(other,
+                                    find_incarnation(reply.incarnations, replicas.servers[other]));
       }
       std::size_t& index = server.copy_index;
       while (index < reply.copies.size() && reply.copies[index].key < key) ++index;
       const bool is_listed = index < reply.copies.size() && reply.copies[index].key == key;
       // An unchanged record is not an absent one.
       if (!is_listed && request_.changed_since) continue;
-      quorum.add_reply(rank, standing,
+      quorum.add_reply(rank, eligibility,
                        is_listed ? std::move(reply.copies[index++].copy) : CopyStatus{});
     }
     return quorum;

@@ -192,23 +192,23 @@ bool LocalCopies::may_have_lost_bytes(const UploadRecord& record) const {
   return !is_current(record.key) || get_required_size(record) > get_stored_size(record);
 }
 
-ReplicaStanding LocalCopies::get_standing(PartitionIndex partition) const {
+QuorumEligibility LocalCopies::get_eligibility(PartitionIndex partition) const {
   const ServerList& servers = context_.placement->get_partitions()[partition].servers;
-  ReplicaStanding standing{.is_current = catch_up_state_.is_current(partition),
-                           .may_commit = catch_up_state_.may_commit(partition)};
+  QuorumEligibility eligibility{.is_current = catch_up_state_.is_current(partition),
+                                .may_commit = catch_up_state_.may_commit(partition)};
   for (std::size_t rank = 0; rank < servers.size(); ++rank) {
-    standing.set_incarnation(rank, context_.get_incarnation(servers[rank]));
+    eligibility.set_incarnation(rank, context_.get_incarnation(servers[rank]));
   }
-  return standing;
+  return eligibility;
 }
 
-ReplicaStanding LocalCopies::get_standing(PartitionIndex partition, const std::string& truck,
-                                          upload::Ordinal ordinal) const {
-  ReplicaStanding standing = get_standing(partition);
-  if (standing.may_commit || !catch_up_state_.may_commit_early(partition)) return standing;
-  standing.may_commit = standing.is_early = catch_up_state_.is_new_attempt(truck, ordinal);
-  standing.needs_new_epoch = !standing.is_early;
-  return standing;
+QuorumEligibility LocalCopies::get_eligibility(PartitionIndex partition, const std::string& truck,
+                                               upload::Ordinal ordinal) const {
+  QuorumEligibility eligibility = get_eligibility(partition);
+  if (eligibility.may_commit || !catch_up_state_.may_commit_early(partition)) return eligibility;
+  eligibility.may_commit = eligibility.is_early = catch_up_state_.is_new_attempt(truck, ordinal);
+  eligibility.needs_new_epoch = !eligibility.is_early;
+  return eligibility;
 }
 
 const storage::ExportRecord* LocalCopies::find_archived_copy(const UploadState& state) const {

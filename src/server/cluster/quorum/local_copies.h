@@ -48,13 +48,14 @@ class LocalCopies {
   // An earlier disk, or the server that this one replaces, may have acknowledged further bytes.
   [[nodiscard]] bool may_have_lost_bytes(const storage::UploadRecord& record) const;
   [[nodiscard]] std::uint64_t get_required_size(const storage::UploadRecord& record) const;
-  [[nodiscard]] ReplicaStanding get_standing(PartitionIndex partition) const;
-  [[nodiscard]] ReplicaStanding get_standing(const std::string& truck) const {
-    return get_standing(context_.placement->get_partition(truck));
+  [[nodiscard]] QuorumEligibility get_eligibility(PartitionIndex partition) const;
+  [[nodiscard]] QuorumEligibility get_eligibility(const std::string& truck) const {
+    return get_eligibility(context_.placement->get_partition(truck));
   }
   // For the acknowledgements of one attempt, which may commit early.
-  [[nodiscard]] ReplicaStanding get_standing(PartitionIndex partition, const std::string& truck,
-                                             upload::Ordinal ordinal) const;
+  [[nodiscard]] QuorumEligibility get_eligibility(PartitionIndex partition,
+                                                  const std::string& truck,
+                                                  upload::Ordinal ordinal) const;
   // The object that may stand in for this disk's bytes; null if there is none.
   [[nodiscard]] const storage::ExportRecord* find_archived_copy(const UploadState& state) const;
   // How much longer staged bytes stay on one disk, and chunks stand in for the others' copies.

@@ -19,12 +19,12 @@ void visit_quorums(std::size_t replica_count, Visitor visitor) {
 // Two replies count together only if each knows the other's incarnation. Otherwise one sender may
 // have lost its disk after replying, and caught up from the other before that one synced. Two
 // early replies do not count, so that every set of the handoff has a replica that refuses its map.
-inline bool can_commit_together(std::size_t first, const ReplicaStanding& first_standing,
-                                std::size_t second, const ReplicaStanding& second_standing) {
-  return first_standing.may_commit && second_standing.may_commit &&
-         !(first_standing.is_early && second_standing.is_early) &&
-         first_standing.get_incarnation(first) == second_standing.get_incarnation(first) &&
-         first_standing.get_incarnation(second) == second_standing.get_incarnation(second);
+inline bool can_commit_together(std::size_t first, const QuorumEligibility& first_eligibility,
+                                std::size_t second, const QuorumEligibility& second_eligibility) {
+  return first_eligibility.may_commit && second_eligibility.may_commit &&
+         !(first_eligibility.is_early && second_eligibility.is_early) &&
+         first_eligibility.get_incarnation(first) == second_eligibility.get_incarnation(first) &&
+         first_eligibility.get_incarnation(second) == second_eligibility.get_incarnation(second);
 }
 
 }  // namespace haul::cluster

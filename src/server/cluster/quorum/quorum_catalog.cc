@@ -78,8 +78,8 @@ Expected<CatalogEntry> select_replicated_version(const catalog::VersionQuery& qu
 }
 
 // No version in the segments can rank above it.
-bool outranks_segments(const catalog::VersionQuery& query, const CatalogEntry& entry,
-                       const VersionPage& page) {
+bool supersedes_segments(const catalog::VersionQuery& query, const CatalogEntry& entry,
+                         const VersionPage& page) {
   const auto root = page.roots.find(entry.key.truck);
   return root != page.roots.end() && entry.ordinal > root->second.root.highest_ordinal &&
          (entry.is_complete() || !query.filter.sha256);
@@ -131,26 +131,26 @@ void QuorumCatalog::find_version(catalog::VersionQuery query, Callback<CatalogEn
       return require_bytes_if((query.allow_partial || state.seal || has_tombstone) &&
                               query.filter.matches(catalog::make_catalog_entry(key, state, 0)));
     };
-    list_all_pages(context_,
-                   {.truck = query.filter.truck,
-                    .name = query.filter.name,
-                    .limit = storage::kMaxPageSize,
-                    .tolerates_segment_error = true},
-                   select_goal, [query, callback](const Expected<VersionPage>& page) {
-                     if (!page) return callback(make_unexpected(page.error()));
-                     Expected<CatalogEntry> entry =
-                         select_replicated_version(query, page->versions);
-                     if (page->segment_error && !(entry && outranks_segments(query, *entry, *page)))
-                       return callback(make_unexpected(*page->segment_error));
-                     if (!entry && entry.error().cause == ErrorCause::kNotFound) {
-                       entry.error() = page->history_error.value_or(entry.error());
-                     }
-                     if (entry && page->history_error && page->current_attempts &&
-                         !page->current_attempts->contains({entry->key, entry->ordinal})) {
-                       return callback(make_unexpected(*page->history_error));
-                     }
-                     callback(std::move(entry));
-                   });
+    list_all_pages(
+        context_,
+        {.truck = query.filter.truck,
+         .name = query.filter.name,
+         .limit = storage::kMaxPageSize,
+         .tolerates_segment_error = true},
+        select_goal, [query, callback](const Expected<VersionPage>& page) {
+          if (!page) return callback(make_unexpected(page.error()));
+          Expected<CatalogEntry> entry = select_replicated_version(query, page->versions);
+          if (page->segment_error && !(entry && supersedes_segments(query, *entry, *page)))
+            return callback(make_unexpected(*page->segment_error));
+          if (!entry && entry.error().cause == ErrorCause::kNotFound) {
+            entry.error() = page->history_error.value_or(entry.error());
+          }
+          if (entry && page->history_error && page->current_attempts &&
+              !page->current_attempts->contains({entry->key, entry->ordinal})) {
+            return callback(make_unexpected(*page->history_error));
+          }
+          callback(std::move(entry));
+        });
   });
 }
 

@@ -24,15 +24,16 @@ void omit_uncommitted_completions(CommittedVersion& version) {
 
 }  // namespace
 
-void ReadQuorum::add_reply(std::size_t index, const ReplicaStanding& standing, CopyStatus copy) {
+void ReadQuorum::add_reply(std::size_t index, const QuorumEligibility& eligibility,
+                           CopyStatus copy) {
   Source& source = sources_[index];
-  if (standing.is_current && index < replica_count_ &&
+  if (eligibility.is_current && index < replica_count_ &&
       (!source.requirement ||
        copy.state.removed_attempt > source.requirement->state.removed_attempt ||
        copy.state.removal_intent > source.requirement->state.removal_intent)) {
     source.requirement = copy;
   }
-  source.standing = standing;
+  source.eligibility = eligibility;
   source.latest = std::move(copy);
 }
 
@@ -44,7 +45,7 @@ bool ReadQuorum::is_committed(const UploadState& state) const {
 std::optional<UploadState> ReadQuorum::merge_acknowledgements(const UploadState& state,
                                                               bool needs_current) const {
   const auto has_state = [&](const Source& source) {
-    return source.latest && (source.standing.is_current || !needs_current) &&
+    return source.latest && (source.eligibility.is_current || !needs_current) &&
            includes_written_back_fields(source.latest->state, state);
   };
   std::optional<UploadState> merged;
@@ -52,7 +53,7 @@ std::optional<UploadState> ReadQuorum::merge_acknowledgements(const UploadState&
     const Source& left = sources_[first];
     const Source& right = sources_[second];
     if (has_state(left) && has_state(right) &&
-        can_commit_together(first, left.standing, second, right.standing)) {
+        can_commit_together(first, left.eligibility, second, right.eligibility)) {
       merged = merge_states(
           merged.value_or(UploadState{}),
           select_written_back_fields(merge_states(left.latest->state, right.latest->state)));
@@ -68,9 +69,9 @@ bool ReadQuorum::is_fenced(const storage::Attempt& attempt) const {
   };
   bool is_complete = true;
   visit_quorums(replica_count_, [&](std::size_t first, std::size_t second) {
-    is_complete &=
-        has_fence(sources_[first]) && has_fence(sources_[second]) &&
-        can_commit_together(first, sources_[first].standing, second, sources_[second].standing);
+    is_complete &= has_fence(sources_[first]) && has_fence(sources_[second]) &&
+                   can_commit_together(first, sources_[first].eligibility, second,
+                                       sources_[second].eligibility);
   });
   return is_complete;
 }
@@ -84,7 +85,8 @@ bool ReadQuorum::find_holders(CommittedVersion& version) const {
     const std::optional<CopyStatus>& left = sources_[first].latest;
     const std::optional<CopyStatus>& right = sources_[second].latest;
     if (!left || !right || std::min(left->stored_size, right->stored_size) < version.size ||
-        !can_commit_together(first, sources_[first].standing, second, sources_[second].standing) ||
+        !can_commit_together(first, sources_[first].eligibility, second,
+                             sources_[second].eligibility) ||
         !has_state(*left) || !has_state(*right)) {
       return;
     }

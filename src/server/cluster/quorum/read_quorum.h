@@ -29,7 +29,7 @@ class ReadQuorum {
         sources_(source_count),
         holder_sizes_(std::move(holder_sizes)) {}
 
-  void add_reply(std::size_t index, const ReplicaStanding& standing, CopyStatus copy);
+  void add_reply(std::size_t index, const QuorumEligibility& eligibility, CopyStatus copy);
   [[nodiscard]] const std::optional<CopyStatus>& get_copy(std::size_t index) const {
     return sources_[index].latest;
   }
@@ -58,7 +58,7 @@ class ReadQuorum {
 
  private:
   struct Source {
-    ReplicaStanding standing;
+    QuorumEligibility eligibility;
     std::optional<CopyStatus> latest;
     // Its first reply as a current replica, so that a growing upload still gets an answer.
     std::optional<CopyStatus> requirement;

@@ -7,7 +7,7 @@
 namespace haul::cluster {
 namespace {
 
-constexpr ReplicaStanding kCurrent{true, true, 1, 2, 3};
+constexpr QuorumEligibility kCurrent{true, true, 1, 2, 3};
 
 CopyStatus make_copy(std::uint64_t stored_size) {
   return {storage::testing::make_test_file("file", 100).make_complete_state(), stored_size, 100};

@@ -140,7 +140,7 @@ class ReserveOperation final : public Operation {
 
   [[nodiscard]] std::size_t count_current_replicas() const {
     return std::ranges::count_if(
-        replicas_, [](const Replica& entry) { return entry.reply.standing.is_current; });
+        replicas_, [](const Replica& entry) { return entry.reply.eligibility.is_current; });
   }
 
   [[nodiscard]] bool expects_reply() const {
@@ -154,9 +154,10 @@ class ReserveOperation final : public Operation {
     visit_quorums(replicas_.size(), [&](std::size_t first, std::size_t second) {
       const GrantReply& left = replicas_[first].reply;
       const GrantReply& right = replicas_[second].reply;
-      has_quorum |= left.is_granted && right.is_granted &&
-                    (!needs_current || (left.standing.is_current && right.standing.is_current)) &&
-                    can_commit_together(first, left.standing, second, right.standing);
+      has_quorum |=
+          left.is_granted && right.is_granted &&
+          (!needs_current || (left.eligibility.is_current && right.eligibility.is_current)) &&
+          can_commit_together(first, left.eligibility, second, right.eligibility);
     });
     return has_quorum;
   }
@@ -166,7 +167,7 @@ class ReserveOperation final : public Operation {
     return needs_votes() && !request_.needs_history && !is_denied() &&
            (has_granting_pair(/*needs_current=*/false) ||
             std::ranges::any_of(replicas_, [](const Replica& entry) {
-              return entry.reply.is_granted && entry.reply.standing.is_current;
+              return entry.reply.is_granted && entry.reply.eligibility.is_current;
             }));
   }
 
@@ -215,7 +216,7 @@ class ReserveOperation final : public Operation {
     }
     for (const Replica& replica : replicas_) {
       const GrantReply& reply = replica.reply;
-      std::string state = reply.standing.is_current ? "answers" : "is catching up";
+      std::string state = reply.eligibility.is_current ? "answers" : "is catching up";
       if (!reply.ordinal.is_assigned()) state = "does not answer";
       if (reply.failure) state = "reports: " + reply.failure->message;
       if (reply.failure && reply.failure->to_error().is_temporary()) {

@@ -67,7 +67,7 @@ class SyncOperation final : public Operation {
     const std::optional<CopyStatus>& previous = quorum_.get_copy(index);
     const bool has_grown = previous && reply->copy->stored_size > previous->stored_size &&
                            previous->stored_size < source->request.repair_size;
-    quorum_.add_reply(index, reply->standing, std::move(*reply->copy));
+    quorum_.add_reply(index, reply->eligibility, std::move(*reply->copy));
     if (std::optional<CommittedVersion> version = find_result()) {
       finish();
       return callback_(std::move(*version));

@@ -270,7 +270,7 @@ bool WriteOperation::check_stored_id() {
   const Duration waiting_time = context_.now - *id_check_time_;
   if (quorum_.includes_reported_seals()) {
     const std::size_t current_count = quorum_.count_statuses(
-        [](const WriteStatus& status) { return status.standing.is_current; });
+        [](const WriteStatus& status) { return status.eligibility.is_current; });
     if (map_check_ == MapCheck::kSucceeded || current_count == followers_.size() ||
         !needs_map_confirmation(context_)) {
       return true;
@@ -312,7 +312,7 @@ bool WriteOperation::has_enough_statuses(std::uint64_t committed_size) const {
            quorum_.can_restore_commit();
   }
   return quorum_.count_statuses([](const WriteStatus& status) {
-    return status.standing.is_current;
+    return status.eligibility.is_current;
   }) >= get_quorum_size(followers_.size()) ||
          waiting_time >= kRecoveryInterval ||
          std::ranges::all_of(followers_, [&](const WriteFollower& follower) {
@@ -367,15 +367,16 @@ void WriteOperation::report_open(std::uint64_t committed_size,
       .resume_state = resume_state,
       .seal = quorum_.get_highest(&WriteStatus::seal),
       .generation = quorum_.get_highest(&WriteStatus::removal_count) + 1,
-      .outranking_epoch = quorum_.get_highest(&WriteStatus::outranking_epoch),
+      .superseding_epoch = quorum_.get_highest(&WriteStatus::superseding_epoch),
       .may_restore_prefix = committed_offset_ < quorum_.get_highest(&WriteStatus::required_size) &&
                             !quorum_.get_highest(&WriteStatus::is_unrepairable)};
   if (!reply.resume_state && !reply.seal && stream_.seal) reply.seal = stream_.seal->seal;
   const bool may_restore_commit =
       reply.may_restore_prefix &&
       quorum_.get_highest(&WriteStatus::required_size) >= known_committed_offset_;
-  const bool is_early = quorum_.count_statuses(
-                            [](const WriteStatus& status) { return status.standing.is_early; }) > 0;
+  const bool is_early = quorum_.count_statuses([](const WriteStatus& status) {
+    return status.eligibility.is_early;
+  }) > 0;
   if (committed_offset_ < known_committed_offset_ && !may_restore_commit && !is_early) {
     context_.record_lost_commit(stream_.opening.key, known_committed_offset_, committed_offset_);
   }
@@ -494,9 +495,9 @@ bool WriteOperation::needs_new_epoch() const {
     return context_.is_silent(follower.get_server());
   };
   return quorum_.count_statuses(
-             [](const WriteStatus& status) { return status.standing.needs_new_epoch; }) == 1 &&
+             [](const WriteStatus& status) { return status.eligibility.needs_new_epoch; }) == 1 &&
          quorum_.count_statuses(
-             [](const WriteStatus& status) { return status.standing.may_commit; }) > 0 &&
+             [](const WriteStatus& status) { return status.eligibility.may_commit; }) > 0 &&
          ordinal.get_epoch() > 0 && ordinal.value % (1U << upload::Ordinal::kStepBits) == 0 &&
          std::ranges::count_if(followers_, is_silent) == 1 && count_working_followers() == 1;
 }
@@ -509,7 +510,7 @@ void WriteOperation::request_new_epoch() {
   const bool checks_order = phase_ == Phase::kOpening && stream_.opening.checks_order;
   if (checks_order) {
     send_reply(ingest::OpenedReply{.resume_state = Sha256State{},
-                                   .outranking_epoch = upload::Ordinal::kMaxEpoch});
+                                   .superseding_epoch = upload::Ordinal::kMaxEpoch});
   }
   fail_writer(
       {ErrorCause::kUnavailable,
@@ -566,7 +567,7 @@ std::string WriteOperation::describe_followers() const {
     const std::optional<WriteStatus>& status = quorum_.get_status(rank);
     std::string_view state =
         follower.is_behind(stream_.window) ? "is repairing its copy" : "answers";
-    if (status && !status->standing.may_commit) state = "is catching up";
+    if (status && !status->eligibility.may_commit) state = "is catching up";
     if (!status || context_.is_silent(follower.get_server())) state = "does not answer";
     text += fmt::format("; {} {}", context_.get_server_name(follower.get_server()), state);
   }

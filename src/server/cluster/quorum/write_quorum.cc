@@ -7,7 +7,8 @@ void WriteQuorum::visit_pairs(Visitor visitor) const {
   visit_quorums(replica_count_, [&](std::size_t first, std::size_t second) {
     const std::optional<WriteStatus>& left = statuses_[first];
     const std::optional<WriteStatus>& right = statuses_[second];
-    if (left && right && can_commit_together(first, left->standing, second, right->standing)) {
+    if (left && right &&
+        can_commit_together(first, left->eligibility, second, right->eligibility)) {
       visitor(*left, *right);
     }
   });
@@ -45,7 +46,7 @@ bool WriteQuorum::can_restore_commit() const {
       std::min(get_highest(&WriteStatus::held_size), get_highest(&WriteStatus::required_size));
   // Any two current replicas together know every commit.
   visit_pairs([&](const WriteStatus& left, const WriteStatus& right) {
-    if (left.standing.is_current && right.standing.is_current) {
+    if (left.eligibility.is_current && right.eligibility.is_current) {
       size = std::min(size, std::max(left.required_size, right.required_size));
     }
   });
@@ -69,7 +70,7 @@ bool WriteQuorum::needs_new_id() const {
   const std::size_t unknown_count =
       count_statuses([](const WriteStatus& status) { return status.is_id_unknown; });
   const std::size_t empty_count = count_statuses([](const WriteStatus& status) {
-    return status.standing.is_current && status.required_size == 0 && !status.seal;
+    return status.eligibility.is_current && status.required_size == 0 && !status.seal;
   });
   const std::size_t quorum_size = get_quorum_size(replica_count_);
   return empty_count < quorum_size && unknown_count + empty_count >= quorum_size;
@@ -81,8 +82,8 @@ bool WriteQuorum::includes_reported_seals() const {
   std::size_t missing_pair_count = 0;
   visit_quorums(replica_count_, [&](std::size_t, std::size_t) { ++missing_pair_count; });
   visit_pairs([&](const WriteStatus& left, const WriteStatus& right) {
-    has_current_pair |= left.standing.is_current && right.standing.is_current;
-    missing_pair_count -= left.standing.is_early || right.standing.is_early ? 0 : 1;
+    has_current_pair |= left.eligibility.is_current && right.eligibility.is_current;
+    missing_pair_count -= left.eligibility.is_early || right.eligibility.is_early ? 0 : 1;
   });
   return has_current_pair || missing_pair_count == 0;
 }
@@ -104,7 +105,7 @@ std::uint64_t WriteQuorum::get_released_size() const {
 std::uint64_t WriteQuorum::get_checked_size(bool is_opening) const {
   const auto is_finished = [&](const WriteStatus& status) {
     return status.phase == AttemptPhase::kCompleted ||
-           (is_opening && status.standing.may_commit &&
+           (is_opening && status.eligibility.may_commit &&
             status.held_size == get_highest(&WriteStatus::held_size));
   };
   const auto get_size = [&](std::size_t rank) {
@@ -130,12 +131,12 @@ bool WriteQuorum::is_outdated(std::size_t rank) const {
   if (!status) return false;
   for (std::size_t other = 0; other < replica_count_; ++other) {
     const std::optional<WriteStatus>& other_status = statuses_[other];
-    if (other_status && other_status->standing.may_commit &&
-        !can_commit_together(rank, status->standing, other, other_status->standing)) {
+    if (other_status && other_status->eligibility.may_commit &&
+        !can_commit_together(rank, status->eligibility, other, other_status->eligibility)) {
       return true;
     }
   }
-  return !status->standing.may_commit || status->refusal;
+  return !status->eligibility.may_commit || status->refusal;
 }
 
 std::optional<Error> WriteQuorum::find_refusal() const {

@@ -101,7 +101,7 @@ class CatchUp::MergeOperation final : public Operation {
     is_at_end_ = true;
     if (!has_failed_) {
       owner_.peers_.at(peer_).merge_time = start_time_;
-      if (!source_.is_blank && !source_.may_lack_history && !source_.needs_archive_check)
+      if (!source_.is_uninitialized && !source_.may_lack_history && !source_.needs_archive_check)
         owner_.peers_.at(peer_).checked_merge_time = start_time_;
       owner_.metadata_.set_cursor(peer_, {source_.incarnation, source_.change_sequence},
                                   change_count_);
@@ -138,7 +138,7 @@ class CatchUp::MergeOperation final : public Operation {
   CatchUp& owner_;
   const ServerId peer_;
   ChangesRequest request_;
-  SourceStanding source_;
+  SourceStatus source_;
   TimePoint start_time_;
   std::size_t change_count_ = 0;
   std::uint32_t refusal_count_ = 0;

@@ -7,10 +7,10 @@ namespace haul::cluster {
 // The link has accepted the sender's incarnation, so every later acknowledgement from this server
 // names it. A reply also promises that this server refuses older maps after a restart.
 void ChangeFeed::handle_request(const Requester& requester, const ChangesRequest& request) {
-  ChangesReply reply{
-      .after = request.after,
-      .is_refused = !metadata_.is_durable(),
-      .source = {context_.incarnation, context_.store.get_change_sequence(), metadata_.is_blank()}};
+  ChangesReply reply{.after = request.after,
+                     .is_refused = !metadata_.is_durable(),
+                     .source = {context_.incarnation, context_.store.get_change_sequence(),
+                                metadata_.is_uninitialized()}};
   reply.source.may_lack_history = context_.recovery.may_lack_history();
   reply.source.needs_archive_check = context_.recovery.needs_archive_check();
   if (reply.is_refused) return context_.send_reply(requester, std::move(reply));

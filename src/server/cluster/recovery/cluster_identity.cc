@@ -40,24 +40,25 @@ bool has_origin(const ClusterId& id, const ClusterMap& map) {
   return std::equal(id.begin(), id.begin() + kOriginSize, hash_members(map).begin());
 }
 
-enum class Resemblance : std::uint8_t { kNone, kPossible, kCertain };
+enum class MatchConfidence : std::uint8_t { kNone, kPossible, kCertain };
 
-Resemblance compare_cluster(const catalog::ArchivedCluster& cluster, const NodeConfig& config,
-                            const ClusterMap& map) {
+MatchConfidence compare_cluster(const catalog::ArchivedCluster& cluster, const NodeConfig& config,
+                                const ClusterMap& map) {
   if (cluster.is_configured || cluster.id == config.previous_cluster_id ||
       has_origin(cluster.id, map)) {
-    return Resemblance::kCertain;
+    return MatchConfidence::kCertain;
   }
   if (config.is_single) {
-    return cluster.member_tags == std::set<std::string>{kSingleServerTag} ? Resemblance::kCertain
-                                                                          : Resemblance::kPossible;
+    return cluster.member_tags == std::set<std::string>{kSingleServerTag}
+               ? MatchConfidence::kCertain
+               : MatchConfidence::kPossible;
   }
   const auto is_recorded = [&](const ServerEntry& server) {
     return cluster.member_tags.contains(make_member_tag(server));
   };
-  if (std::ranges::all_of(map.servers, is_recorded)) return Resemblance::kCertain;
-  return std::ranges::any_of(map.servers, is_recorded) ? Resemblance::kPossible
-                                                       : Resemblance::kNone;
+  if (std::ranges::all_of(map.servers, is_recorded)) return MatchConfidence::kCertain;
+  return std::ranges::any_of(map.servers, is_recorded) ? MatchConfidence::kPossible
+                                                       : MatchConfidence::kNone;
 }
 
 }  // namespace
@@ -96,9 +97,9 @@ std::string ClusterIdentity::get_member_tag() const {
 bool ClusterIdentity::may_replace_cluster(const catalog::ArchivedCluster& cluster) const {
   if (!context_.placement) return false;
   const ClusterMap& map = context_.placement->get_map();
-  const Resemblance resemblance = compare_cluster(cluster, context_.config, map);
-  if (context_.config.is_single) return resemblance == Resemblance::kCertain;
-  return has_origin(*metadata_.get_cluster_id(), map) && resemblance != Resemblance::kNone;
+  const MatchConfidence confidence = compare_cluster(cluster, context_.config, map);
+  if (context_.config.is_single) return confidence == MatchConfidence::kCertain;
+  return has_origin(*metadata_.get_cluster_id(), map) && confidence != MatchConfidence::kNone;
 }
 
 void ClusterIdentity::advance_search() {
@@ -125,7 +126,7 @@ std::optional<ClusterId> ClusterIdentity::find_peer_id() const {
       continue;
     const bool is_repeated = !seen_ids.insert(*condition.cluster_id).second;
     if ((context_.placement && condition.map_fingerprint == context_.condition.map_fingerprint) ||
-        (is_repeated && metadata_.is_blank())) {
+        (is_repeated && metadata_.is_uninitialized())) {
       return condition.cluster_id;
     }
   }
@@ -169,12 +170,12 @@ Expected<std::optional<ClusterId>> ClusterIdentity::select_archive_id(
   const std::optional<ClusterId>& own_id = metadata_.get_cluster_id();
   const auto is_own = [&](const catalog::ArchivedCluster& cluster) { return cluster.id == own_id; };
   if (own_id && (has_uploads() || std::ranges::any_of(clusters, is_own))) return std::nullopt;
-  std::map<Resemblance, std::vector<ClusterId>> ids;
+  std::map<MatchConfidence, std::vector<ClusterId>> ids;
   for (const catalog::ArchivedCluster& cluster : clusters) {
     ids[compare_cluster(cluster, config, context_.placement->get_map())].push_back(cluster.id);
   }
   if (ids.empty()) return std::nullopt;
-  const auto& [resemblance, candidates] = *ids.rbegin();
+  const auto& [confidence, candidates] = *ids.rbegin();
   const auto is_rebuilding = [&](ServerId peer) {
     return context_.links.find_link(peer)->get_condition().is_rebuilding;
   };
@@ -184,12 +185,13 @@ Expected<std::optional<ClusterId>> ClusterIdentity::select_archive_id(
   // Such a disk is from release 0.1. It is a backup, or it has continued after a rollback, and then
   // the archive's tombstones would cover its later uploads.
   const bool is_migrated = has_uploads() && !clusters.front().is_configured;
-  if (is_migrated && config.is_single && resemblance != Resemblance::kCertain) return std::nullopt;
+  if (is_migrated && config.is_single && confidence != MatchConfidence::kCertain)
+    return std::nullopt;
   if (candidates.size() == 1 && !is_migrated &&
-      (resemblance == Resemblance::kCertain || is_rebuild_ordered)) {
+      (confidence == MatchConfidence::kCertain || is_rebuild_ordered)) {
     return candidates.front();
   }
-  if (own_id || (resemblance == Resemblance::kNone && !is_rebuild_ordered)) return std::nullopt;
+  if (own_id || (confidence == MatchConfidence::kNone && !is_rebuild_ordered)) return std::nullopt;
   std::vector<std::string> texts;
   texts.reserve(candidates.size());
   for (const ClusterId& id : candidates) texts.push_back(to_hex(id));

@@ -55,7 +55,7 @@ UploadState keep_pending_event(const UploadState& local, UploadState archived) {
 }  // namespace
 
 void IndexRestoration::commit_version(const catalog::Version& version, const Callback<>& callback) {
-  if (!presumes_delivery(version.state) || metadata_.is_blank()) {
+  if (!presumes_delivery(version.state) || metadata_.is_uninitialized()) {
     return commit_state(context_, version.key, version.state, callback);
   }
   read_version(context_, version.key, SyncGoal::kState,
@@ -84,7 +84,7 @@ void IndexRestoration::store_version(const catalog::Version& version,
 
 void IndexRestoration::restore_version(const catalog::Version& version,
                                        const Callback<RestoreOutcome>& callback) {
-  if (!may_be_superseded(version.state) || metadata_.is_blank())
+  if (!may_be_superseded(version.state) || metadata_.is_uninitialized())
     return merge_version(version, callback);
   read_version(context_, version.key, SyncGoal::kState,
                [this, version, callback](const Expected<CommittedVersion, SyncFailure>& committed) {
@@ -105,7 +105,7 @@ void IndexRestoration::restore_version(const catalog::Version& version,
 void IndexRestoration::merge_version(const catalog::Version& version,
                                      const Callback<RestoreOutcome>& callback) {
   const bool is_full_restore = context_.recovery.is_rebuild_requested() ||
-                               context_.recovery.may_lack_history() || metadata_.is_blank();
+                               context_.recovery.may_lack_history() || metadata_.is_uninitialized();
   const bool is_own = !context_.placement ||
                       context_.placement->get_replicas(version.key.truck).is_source(context_.self);
   const auto commit_entry = [=, this] {
@@ -129,7 +129,7 @@ void IndexRestoration::merge_version(const catalog::Version& version,
 
 std::optional<catalog::RestoreScope> IndexRestoration::find_scope() const {
   if (context_.archive == nullptr) return std::nullopt;
-  if ((metadata_.is_blank() && catch_up_state_.has_partition_without_history()) ||
+  if ((metadata_.is_uninitialized() && catch_up_state_.has_partition_without_history()) ||
       !catch_up_state_.get_sourceless_partitions().empty()) {
     return catalog::RestoreScope::kAll;
   }
@@ -160,12 +160,12 @@ bool IndexRestoration::has_lost_data() const {
   if (context_.config.is_single || has_same_origin(*previous_id, *metadata_.get_cluster_id())) {
     return true;
   }
-  return metadata_.is_blank() ? catch_up_state_.has_partition_without_history()
-                              : !metadata_.is_foreign(*previous_id);
+  return metadata_.is_uninitialized() ? catch_up_state_.has_partition_without_history()
+                                      : !metadata_.is_foreign(*previous_id);
 }
 
 bool IndexRestoration::lacks_refill() const {
-  return metadata_.is_blank() && context_.archive == nullptr &&
+  return metadata_.is_uninitialized() && context_.archive == nullptr &&
          catch_up_state_.has_partition_without_history() &&
          context_.config.previous_cluster_id == metadata_.get_cluster_id();
 }
@@ -178,7 +178,7 @@ void IndexRestoration::update_pending_check() {
 void IndexRestoration::advance_restoration() {
   RecoveryState& recovery = context_.recovery;
   const std::optional<catalog::RestoreScope> scope = find_scope();
-  if (!scope && !metadata_.is_blank() && recovery.is_checked()) return;
+  if (!scope && !metadata_.is_uninitialized() && recovery.is_checked()) return;
   const bool needs_pass = context_.archive != nullptr && recovery.needs_archive_check() &&
                           catch_up_state_.has_partition_without_archive_check();
   if (!scope && catch_up_state_.is_caught_up() && !catch_up_state_.get_own_partitions().empty()) {
@@ -205,11 +205,11 @@ void IndexRestoration::advance_restoration() {
 
 void IndexRestoration::accept_history() {
   context_.recovery.mark_verified();
-  // While it is blank, no peer and no later start takes this disk for a source of history.
-  if (!metadata_.is_blank() || lacks_refill()) return;
+  // While it is uninitialized, no peer and no later start takes this disk for a source of history.
+  if (!metadata_.is_uninitialized() || lacks_refill()) return;
   const bool is_refilled =
       !catch_up_state_.has_partition_without_history() && !context_.find_data_loss(std::nullopt);
-  metadata_.clear_blank(is_refilled ? context_.config.previous_cluster_id : std::nullopt);
+  metadata_.mark_initialized(is_refilled ? context_.config.previous_cluster_id : std::nullopt);
 }
 
 }  // namespace haul::cluster

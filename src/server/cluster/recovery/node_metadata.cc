@@ -58,13 +58,13 @@ Expected<> NodeMetadata::load_metadata() {
     }
     value_ = std::move(*value);
   } else {
-    value_.is_blank = true;
+    value_.is_uninitialized = true;
   }
   // A single server had no metadata in format 1.
   const bool has_uploads = statistics.complete_upload_count + statistics.partial_upload_count > 0;
-  if (stored.empty() && has_uploads) value_.is_blank = false;
+  if (stored.empty() && has_uploads) value_.is_uninitialized = false;
   if (value_.server_name.empty() && !has_uploads && !context_.config.is_single) {
-    value_ = {.server_name = context_.config.name, .is_blank = true};
+    value_ = {.server_name = context_.config.name, .is_uninitialized = true};
   }
   HAUL_TRY(check_owner());
   previous_state_ = std::exchange(value_.resumable_state, std::nullopt);
@@ -120,9 +120,9 @@ void NodeMetadata::set_cluster_id(const ClusterId& id) {
   write_revision();
 }
 
-void NodeMetadata::clear_blank(const std::optional<ClusterId>& foreign_cluster_id) {
+void NodeMetadata::mark_initialized(const std::optional<ClusterId>& foreign_cluster_id) {
   value_.foreign_cluster_id = foreign_cluster_id;
-  value_.is_blank = false;
+  value_.is_uninitialized = false;
   write_revision();
 }
 

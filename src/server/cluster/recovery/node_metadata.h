@@ -23,7 +23,7 @@ class NodeMetadata {
   void set_cluster_id(const ClusterId& id);
   // `foreign_cluster_id` is the host's previous one, if peers have refilled the disk without a
   // loss.
-  void clear_blank(const std::optional<ClusterId>& foreign_cluster_id);
+  void mark_initialized(const std::optional<ClusterId>& foreign_cluster_id);
   // `cursor` has passed `change_count` more records.
   void set_cursor(ServerId peer, const ChangeCursor& cursor, std::size_t change_count);
   // Writes a new map or incarnation at once, and changed cursors now and then.
@@ -32,7 +32,7 @@ class NodeMetadata {
   [[nodiscard]] const std::optional<ClusterMap>& get_map() const { return value_.map; }
   [[nodiscard]] const std::optional<ClusterId>& get_cluster_id() const { return value_.cluster_id; }
   // The disk was empty at a start, and has not received its history from peers or the archive.
-  [[nodiscard]] bool is_blank() const { return value_.is_blank; }
+  [[nodiscard]] bool is_uninitialized() const { return value_.is_uninitialized; }
   [[nodiscard]] bool is_foreign(const ClusterId& id) const {
     return value_.foreign_cluster_id == id;
   }
@@ -64,11 +64,11 @@ class NodeMetadata {
     std::vector<PeerCursor> cursors;
     std::optional<ClusterMap> map;
     std::optional<ClusterId> cluster_id;
-    bool is_blank = false;
+    bool is_uninitialized = false;
     std::optional<ClusterId> foreign_cluster_id;
     std::vector<PartitionIndex> unfilled_partitions;
     std::optional<ResumableState> resumable_state;
-    HAUL_FIELDS(server_name, starts, cursors, map, cluster_id, is_blank, foreign_cluster_id,
+    HAUL_FIELDS(server_name, starts, cursors, map, cluster_id, is_uninitialized, foreign_cluster_id,
                 unfilled_partitions, resumable_state)
   };
 

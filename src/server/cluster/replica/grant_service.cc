@@ -35,13 +35,13 @@ void GrantService::handle_request(const Requester& requester, const GrantRequest
 // The voters know the epochs that a stale replica may lack.
 bool GrantService::may_grant(const Queues::value_type& queue) {
   const PendingGrant& grant = queue.second.front();
-  return queue.first.name.empty() && !grant.needs_history ? grant.reply.standing.may_commit
-                                                          : grant.reply.standing.is_current;
+  return queue.first.name.empty() && !grant.needs_history ? grant.reply.eligibility.may_commit
+                                                          : grant.reply.eligibility.is_current;
 }
 
 void GrantService::start_grant(Queues::iterator queue) {
   GrantReply& reply = queue->second.front().reply;
-  reply.standing = copies_.get_standing(queue->first.truck);
+  reply.eligibility = copies_.get_eligibility(queue->first.truck);
   if (!may_grant(*queue)) return finish_grant(queue, std::nullopt);
   const bool lacks_history =
       queue->second.front().needs_history && context_.recovery.is_check_pending();
@@ -79,7 +79,7 @@ void GrantService::decide_grant(Queues::iterator queue) {
 }
 
 void GrantService::finish_grant(Queues::iterator queue, const std::optional<Error>& error) {
-  queue->second.front().reply.standing = copies_.get_standing(queue->first.truck);
+  queue->second.front().reply.eligibility = copies_.get_eligibility(queue->first.truck);
   queue->second.front().reply.is_granted &= may_grant(*queue);
   PendingGrant grant = std::move(queue->second.front());
   queue->second.erase(queue->second.begin());

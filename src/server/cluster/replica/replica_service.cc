@@ -85,7 +85,7 @@ void ReplicaService::send_sync_reply(const PendingSync& sync, const Expected<Upl
                                      const Expected<>& result) {
   const std::string& truck = sync.key.truck;
   SyncReply reply{
-      copies_.get_standing(context_.placement->get_partition(truck), truck, sync.ordinal)};
+      copies_.get_eligibility(context_.placement->get_partition(truck), truck, sync.ordinal)};
   if (record) reply.copy = copies_.describe_copy(*record);
   if (!record || !result)
     reply.failure = Failure::from_error(result ? record.error() : result.error());

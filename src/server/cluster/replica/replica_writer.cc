@@ -189,7 +189,7 @@ void ReplicaWriter::handle_cataloged_version(
     // A new id would repeat a file whose completion the agent has missed.
     status_.is_id_unknown = !may_be_removed && !root.may_have_completion(ordinal) &&
                             record_.state == UploadState() &&
-                            services_.copies.get_standing(partition_).is_current;
+                            services_.copies.get_eligibility(partition_).is_current;
     return end_catalog_check(make_unexpected(found.error()));
   }
   const catalog::CatalogedVersion cataloged = found->value_or(catalog::CatalogedVersion());
@@ -241,12 +241,12 @@ void ReplicaWriter::start_attempt() {
                                  mark_changed();
                                }));
   }
-  if (checks_order_) find_outranking_epoch();
+  if (checks_order_) find_superseding_epoch();
   for (WriteRequest& request : std::exchange(early_requests_, {})) apply_request(request);
 }
 
 // Only an agent that started before another one of its truck pays for the scan.
-void ReplicaWriter::find_outranking_epoch() {
+void ReplicaWriter::find_superseding_epoch() {
   const std::uint64_t epoch = attempt_state_.latest_attempt.ordinal.get_epoch();
   if (context_.store.get_highest_epoch(get_key().truck) <= epoch) return;
   is_reading_name_ = true;
@@ -255,7 +255,7 @@ void ReplicaWriter::find_outranking_epoch() {
                          is_reading_name_ = false;
                          if (!highest) return refuse_writes(highest.error());
                          if (highest->get_epoch() > epoch)
-                           status_.outranking_epoch = highest->get_epoch();
+                           status_.superseding_epoch = highest->get_epoch();
                          mark_changed();
                        }));
 }
@@ -592,8 +592,8 @@ bool ReplicaWriter::send_status() {
   WriteStatus status = status_;
   status_.appended_state.reset();
   if (is_loaded_) {
-    status.standing = services_.copies.get_standing(partition_, get_key().truck,
-                                                    attempt_state_.latest_attempt.ordinal);
+    status.eligibility = services_.copies.get_eligibility(partition_, get_key().truck,
+                                                          attempt_state_.latest_attempt.ordinal);
   }
   if (sealing_ == Step::kSucceeded) status.phase = AttemptPhase::kCompleted;
   if (record_.state.is_stopped(attempt_state_.latest_attempt)) {

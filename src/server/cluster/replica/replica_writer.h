@@ -54,7 +54,7 @@ class ReplicaWriter : public std::enable_shared_from_this<ReplicaWriter> {
   [[nodiscard]] bool needs_id_check(const storage::CatalogRoot& root) const;
   void fail_opening(const Error& error);
   void start_attempt();
-  void find_outranking_epoch();
+  void find_superseding_epoch();
   void apply_request(WriteRequest& request);
   void append_chunk(std::uint64_t offset, SharedBytes chunk,
                     const std::optional<Sha256State>& base_state);

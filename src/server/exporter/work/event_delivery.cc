@@ -95,7 +95,7 @@ class EventDelivery final : public Operation<> {
       }
       has_delivered_ |= completion.is_notified;
       if (completion.is_notified || is_held) continue;
-      events_ = list_outranking_events(completion.attempt);
+      events_ = list_superseding_events(completion.attempt);
       events_.push_back(make_completion_event(version_, completion));
       return send_next_event(index);
     }
@@ -104,7 +104,7 @@ class EventDelivery final : public Operation<> {
 
   // Of other versions that have completed both before and after `attempt`. They may have omitted
   // the later event before `attempt` completed.
-  [[nodiscard]] std::vector<CompletionEvent> list_outranking_events(
+  [[nodiscard]] std::vector<CompletionEvent> list_superseding_events(
       const storage::Attempt& attempt) const {
     std::vector<CompletionEvent> events;
     for (const catalog::Version& version : other_versions_) {

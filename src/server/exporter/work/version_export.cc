@@ -14,7 +14,7 @@ namespace {
 constexpr Duration kMaxEvidenceAge = 5s;
 // The first manifest of an older version, such as a migrated one, need not follow a write.
 constexpr Duration kMaxUnreadObjectAge = 10min;
-// Outranks the record of a deleted object with the same key, which an unread manifest may have.
+// Supersedes the record of a deleted object with the same key, which an unread manifest may have.
 constexpr std::uint32_t kUncheckedRevision = 1 << 16;
 
 class VersionExport final : public Operation<> {

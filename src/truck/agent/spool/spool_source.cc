@@ -139,8 +139,8 @@ void SpoolSource::prepare_upload(upload::Rank rank, std::int64_t recording_start
                   .has_drawn_id = context_.instances.has_drawn_id(record_number_)};
 }
 
-bool SpoolSource::check_order(std::uint64_t outranking_epoch) {
-  return !failure_ && context_.instances.check_epoch(record_number_, outranking_epoch);
+bool SpoolSource::check_order(std::uint64_t superseding_epoch) {
+  return !failure_ && context_.instances.check_epoch(record_number_, superseding_epoch);
 }
 
 bool SpoolSource::is_proven() const {

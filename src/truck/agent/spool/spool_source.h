@@ -80,7 +80,7 @@ class SpoolSource final : public upload::Source {
   Expected<Bytes> read(std::uint64_t offset) override;
   Expected<bool> check_prefix(const Sha256State& state) override;
   void handle_stored_seal() override;
-  bool check_order(std::uint64_t outranking_epoch) override;
+  bool check_order(std::uint64_t superseding_epoch) override;
   void release_before(std::uint64_t offset) override { reader_.release_before(offset); }
   void release_buffers() override { reader_.release_before(read_offset_); }
   void set_ready_handler(const std::function<void()>& handler) override {

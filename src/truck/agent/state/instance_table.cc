@@ -213,7 +213,7 @@ std::optional<std::uint64_t> InstanceTable::find_record_of_backup(const std::str
 upload::Ordinal InstanceTable::get_ordinal(std::uint64_t number) {
   const FileRecord& record = get_record(number);
   if (record.ordinal.is_assigned() || needs_order_check(record.name) ||
-      outranked_names_.contains(record.name)) {
+      stale_epoch_names_.contains(record.name)) {
     return record.ordinal;
   }
   const std::set<std::uint64_t>& numbers = numbers_by_name_.at(record.name);
@@ -297,24 +297,24 @@ void InstanceTable::check_order(const std::string& name, upload::Ordinal reserve
   }
 }
 
-bool InstanceTable::check_epoch(std::uint64_t number, std::uint64_t outranking_epoch) {
+bool InstanceTable::check_epoch(std::uint64_t number, std::uint64_t superseding_epoch) {
   const FileRecord& record = get_record(number);
-  if (record.is_superseded || outranking_epoch <= record.highest_name_ordinal.get_epoch())
+  if (record.is_superseded || superseding_epoch <= record.highest_name_ordinal.get_epoch())
     return true;
-  if (outranking_epoch >= epoch_) outranked_names_.insert(record.name);
+  if (superseding_epoch >= epoch_) stale_epoch_names_.insert(record.name);
   discard_ordinal(number);
   return false;
 }
 
 bool InstanceTable::should_reserve_epoch() const {
-  return epoch_ == 0 || !outranked_names_.empty() || counter_ > upload::Ordinal::kMaxCounter / 2;
+  return epoch_ == 0 || !stale_epoch_names_.empty() || counter_ > upload::Ordinal::kMaxCounter / 2;
 }
 
 void InstanceTable::set_epoch(std::uint64_t epoch) {
   if (epoch <= get_recorded_epoch() || epoch > upload::Ordinal::kMaxEpoch) return;
   store_.edit_truck_state().epoch = epoch_ = epoch;
   counter_ = 0;
-  outranked_names_.clear();
+  stale_epoch_names_.clear();
   for (const auto& [number, change_handler] : claims_) change_handler();
 }
 

@@ -82,9 +82,9 @@ class InstanceTable {
   // `name`.
   void check_order(const std::string& name, upload::Ordinal reserved_ordinal);
 
-  // `outranking_epoch` is that of the name's highest attempt on the servers. If another agent has
+  // `superseding_epoch` is that of the name's highest attempt on the servers. If another agent has
   // made that attempt, it returns false, and the instance will take an ordinal of a higher epoch.
-  bool check_epoch(std::uint64_t number, std::uint64_t outranking_epoch);
+  bool check_epoch(std::uint64_t number, std::uint64_t superseding_epoch);
 
   // Also true well before the counter overflows, so that uploads need not wait.
   [[nodiscard]] bool should_reserve_epoch() const;
@@ -109,7 +109,7 @@ class InstanceTable {
   std::set<std::uint64_t> unconfirmed_numbers_;  // Records of earlier runs that are not superseded.
   std::set<std::uint64_t> drawn_id_numbers_;
   std::map<std::uint64_t, std::function<void()>> claims_;
-  std::set<std::string> outranked_names_;  // Their instances take no ordinal of this epoch.
+  std::set<std::string> stale_epoch_names_;  // Their instances take no ordinal of this epoch.
   std::uint64_t next_number_ = 1;
   std::uint64_t epoch_ = 0;  // 0 while there is none.
   std::uint64_t counter_ = 0;
