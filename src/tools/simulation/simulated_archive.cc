@@ -90,8 +90,9 @@ class SimulatedArchive::Client final : public exporter::Target {
                  });
   }
 
-  void get_object(std::string key, std::uint64_t offset, std::size_t length,
-                  Callback<exporter::ObjectRange> callback) override {
+  void get_observed_object(std::string key, std::uint64_t offset, std::size_t length,
+                           const exporter::ProgressObserver& /*observer*/,
+                           Callback<exporter::ObjectRange> callback) override {
     send_request(
         key, false, std::move(callback),
         [=, id = reader_id_](SimulatedArchive& archive) -> Expected<exporter::ObjectRange> {

@@ -76,11 +76,6 @@ void RetryingTarget::head_object(std::string key, Callback<ObjectInfo> callback)
                            std::move(callback), kTryCount);
 }
 
-void RetryingTarget::get_object(std::string key, std::uint64_t offset, std::size_t length,
-                                Callback<ObjectRange> callback) {
-  get_observed_object(std::move(key), offset, length, nullptr, std::move(callback));
-}
-
 void RetryingTarget::get_observed_object(std::string key, std::uint64_t offset, std::size_t length,
                                          const ProgressObserver& observer,
                                          Callback<ObjectRange> callback) {

@@ -20,8 +20,6 @@ class RetryingTarget final : public Target, public Task {
                           Callback<WriteResult> callback) override;
   void abort_multipart(MultipartUpload upload, Callback<> callback) override;
   void head_object(std::string key, Callback<ObjectInfo> callback) override;
-  void get_object(std::string key, std::uint64_t offset, std::size_t length,
-                  Callback<ObjectRange> callback) override;
   void get_observed_object(std::string key, std::uint64_t offset, std::size_t length,
                            const ProgressObserver& observer,
                            Callback<ObjectRange> callback) override;

@@ -93,14 +93,15 @@ class Target {
   virtual void head_object(std::string key, Callback<ObjectInfo> callback) = 0;
   // Returns `length` bytes at `offset`, or fewer if the object ends. Fails with
   // ErrorCause::kDamaged if it has no byte at `offset`. Precondition: length > 0.
-  virtual void get_object(std::string key, std::uint64_t offset, std::size_t length,
-                          Callback<ObjectRange> callback) = 0;
-  // As get_object(). During a slow read, `observer` receives the number of bytes that have arrived.
-  virtual void get_observed_object(std::string key, std::uint64_t offset, std::size_t length,
-                                   const ProgressObserver& /*observer*/,
-                                   Callback<ObjectRange> callback) {
-    get_object(std::move(key), offset, length, std::move(callback));
+  void get_object(std::string key, std::uint64_t offset, std::size_t length,
+                  Callback<ObjectRange> callback) {
+    get_observed_object(std::move(key), offset, length, nullptr, std::move(callback));
   }
+  // As get_object(). During a slow read, `observer` may receive the number of bytes that have
+  // arrived.
+  virtual void get_observed_object(std::string key, std::uint64_t offset, std::size_t length,
+                                   const ProgressObserver& observer,
+                                   Callback<ObjectRange> callback) = 0;
   // Deletes its noncurrent versions and unfinished writes too. Succeeds if the object does not
   // exist, and fails with ErrorCause::kPermissionDenied if it is locked, which leaves it readable.
   virtual void delete_object(std::string key, Callback<> callback) = 0;

@@ -102,11 +102,6 @@ class DirectoryTarget final : public Target, private Task {
                    [=](const ObjectDirectory& objects) { return objects.head_object(key); });
   }
 
-  void get_object(std::string key, std::uint64_t offset, std::size_t length,
-                  Callback<ObjectRange> callback) override {
-    get_observed_object(std::move(key), offset, length, nullptr, std::move(callback));
-  }
-
   void get_observed_object(std::string key, std::uint64_t offset, std::size_t length,
                            const ProgressObserver& observer,
                            Callback<ObjectRange> callback) override {

@@ -3,38 +3,47 @@
 #include "server/exporter/core/operation.h"
 
 namespace haul::exporter {
+namespace {
 
-void ScriptedCoordinator::read_versions(upload::VersionKey key, std::optional<Sha256Digest> sha256,
-                                        Callback<std::vector<catalog::SizedVersion>> callback) {
-  if (!has_read_quorum) return callback(make_error(ErrorCause::kUnavailable, "no quorum"));
-  harness_.get_store().scan_records(
-      {.truck = key.truck, .name = key.name}, [=, this](const Expected<storage::ScanPage>& page) {
+// Returns the version `key`, and the others of its name whose merged state passes `is_selected`.
+void scan_versions(storage::Store& store, ScriptedCoordinator& coordinator,
+                   const upload::VersionKey& key, std::uint64_t max_size,
+                   const std::function<bool(const storage::UploadState&)>& is_selected,
+                   const Callback<std::vector<catalog::SizedVersion>>& callback) {
+  if (!coordinator.has_read_quorum)
+    return callback(make_error(ErrorCause::kUnavailable, "no quorum"));
+  store.scan_records(
+      {.truck = key.truck, .name = key.name},
+      [=, &coordinator](const Expected<storage::ScanPage>& page) {
         std::vector<catalog::SizedVersion> versions;
         for (const storage::UploadRecord& record : page.value().records) {
-          const auto state = storage::merge_states(record.state, peer_states[record.key]);
-          if (record.key == key || (state.seal && state.seal->sha256 == sha256)) {
-            versions.push_back(
-                {{record.key, state}, std::min(state.get_known_size(), max_committed_size)});
+          const auto state =
+              storage::merge_states(record.state, coordinator.peer_states[record.key]);
+          if (record.key == key || is_selected(state)) {
+            versions.push_back({{record.key, state}, std::min(state.get_known_size(), max_size)});
           }
         }
         callback(versions);
       });
 }
 
+}  // namespace
+
+void ScriptedCoordinator::read_versions(upload::VersionKey key, std::optional<Sha256Digest> sha256,
+                                        Callback<std::vector<catalog::SizedVersion>> callback) {
+  const auto has_content = [sha256](const storage::UploadState& state) {
+    return state.seal && state.seal->sha256 == sha256;
+  };
+  scan_versions(harness_.get_store(), *this, key, max_committed_size, has_content, callback);
+}
+
 void ScriptedCoordinator::read_completed_versions(
     upload::VersionKey key, std::size_t min_completion_count,
     Callback<std::vector<catalog::SizedVersion>> callback) {
-  if (!has_read_quorum) return callback(make_error(ErrorCause::kUnavailable, "no quorum"));
-  harness_.get_store().scan_records(
-      {.truck = key.truck, .name = key.name}, [=, this](const Expected<storage::ScanPage>& page) {
-        std::vector<catalog::SizedVersion> versions;
-        for (const storage::UploadRecord& record : page.value().records) {
-          const auto state = storage::merge_states(record.state, peer_states[record.key]);
-          if (record.key == key || state.completions.size() >= min_completion_count)
-            versions.push_back({{record.key, state}, state.get_known_size()});
-        }
-        callback(versions);
-      });
+  const auto is_completed = [min_completion_count](const storage::UploadState& state) {
+    return state.completions.size() >= min_completion_count;
+  };
+  scan_versions(harness_.get_store(), *this, key, UINT64_MAX, is_completed, callback);
 }
 
 void ScriptedCoordinator::commit_state(upload::VersionKey key, storage::UploadState state,

@@ -135,8 +135,9 @@ void MemoryTarget::head_object(std::string key, Callback<ObjectInfo> callback) {
                    [=, this] { return bucket_.head_object(key); });
 }
 
-void MemoryTarget::get_object(std::string key, std::uint64_t offset, std::size_t length,
-                              Callback<ObjectRange> callback) {
+void MemoryTarget::get_observed_object(std::string key, std::uint64_t offset, std::size_t length,
+                                       const ProgressObserver& /*observer*/,
+                                       Callback<ObjectRange> callback) {
   HAUL_CHECK(length > 0);
   schedule_request(RequestKind::kGet, key, callback,
                    [=, this] { return bucket_.get_object(key, offset, length); });

@@ -75,8 +75,9 @@ class MemoryTarget final : public Target, public Task {
                           Callback<WriteResult> callback) override;
   void abort_multipart(MultipartUpload upload, Callback<> callback) override;
   void head_object(std::string key, Callback<ObjectInfo> callback) override;
-  void get_object(std::string key, std::uint64_t offset, std::size_t length,
-                  Callback<ObjectRange> callback) override;
+  void get_observed_object(std::string key, std::uint64_t offset, std::size_t length,
+                           const ProgressObserver& observer,
+                           Callback<ObjectRange> callback) override;
   void delete_object(std::string key, Callback<> callback) override;
   void list_objects(std::string prefix, std::string after, Callback<KeyPage> callback) override;
   void check_external(Callback<> callback) override;

@@ -78,57 +78,57 @@ std::string find_content_type(const std::string& name) {
   return type == kTypes.end() ? ObjectHeader().content_type : type->second;
 }
 
+// The members of `details` follow those that every event has.
+CompletionEvent make_event(const std::string& id, const char* kind, const catalog::Version& version,
+                           const Json& details) {
+  const auto& [key, state] = version;
+  Json event = {{"id", id},
+                {"event", kind},
+                {"truck", key.truck},
+                {"name", key.name},
+                {"name_hex", to_hex(to_bytes(key.name))},
+                {"upload_id", to_hex(key.upload_id)},
+                {"size", state.seal->size},
+                {"sha256", to_hex(state.seal->sha256)}};
+  event.update(details);
+  return {id, dump_json(event)};
+}
+
 }  // namespace
 
 CompletionEvent make_completion_event(const catalog::Version& version,
                                       const storage::Completion& completion) {
-  const auto& [key, state] = version;
+  const storage::UploadState& state = version.state;
   const storage::Attempt& attempt = completion.attempt;
   const std::string id = make_event_id(version, attempt);
   const bool is_removed = state.is_covered(attempt);
   const std::uint64_t generation = state.get_generation() - (is_removed ? 1 : 0);
   Json labels = Json::object();
   for (const upload::Label& label : state.get_labels()) labels[label.key] = label.value;
-  const Json event = {
-      {"id", id},
-      {"event", "completed"},
-      {"truck", key.truck},
-      {"name", key.name},
-      {"name_hex", to_hex(to_bytes(key.name))},
-      {"upload_id", to_hex(key.upload_id)},
-      {"size", state.seal->size},
-      {"sha256", to_hex(state.seal->sha256)},
-      {"generation", attempt.migrated_generation != 0 ? attempt.migrated_generation : generation},
-      {"completion_sequence", attempt.ordinal.value},
-      {"modification_time",
-       format_time(absl::FromUnixNanos(state.get_saved_modification_time_ns()))},
-      {"completion_time", format_time(absl::FromUnixSeconds(completion.unix_seconds))},
-      {"removed", is_removed},
-      {"export_key", find_export_key(state)},
-      {"labels", labels}};
-  return {id, dump_json(event)};
+  return make_event(
+      id, "completed", version,
+      {{"generation", attempt.migrated_generation != 0 ? attempt.migrated_generation : generation},
+       {"completion_sequence", attempt.ordinal.value},
+       {"modification_time",
+        format_time(absl::FromUnixNanos(state.get_saved_modification_time_ns()))},
+       {"completion_time", format_time(absl::FromUnixSeconds(completion.unix_seconds))},
+       {"removed", is_removed},
+       {"export_key", find_export_key(state)},
+       {"labels", labels}});
 }
 
 CompletionEvent make_removal_event(const catalog::Version& version) {
-  const auto& [key, state] = version;
+  const storage::UploadState& state = version.state;
   storage::Attempt attempt;
   for (const storage::Completion& completion : state.completions) {
     if (state.is_covered(completion.attempt)) attempt = completion.attempt;
   }
   const std::string id = make_event_id(version, attempt) + "-removed";
-  const Json event = {
-      {"id", id},
-      {"event", "removed"},
-      {"truck", key.truck},
-      {"name", key.name},
-      {"name_hex", to_hex(to_bytes(key.name))},
-      {"upload_id", to_hex(key.upload_id)},
-      {"size", state.seal->size},
-      {"sha256", to_hex(state.seal->sha256)},
-      {"completion_sequence", attempt.ordinal.value},
-      {"cause", state.removal_intent.accepted.rules_revision > 0 ? "retention" : "operator"},
-      {"kept_exported", attempt <= state.kept_attempt}};
-  return {id, dump_json(event)};
+  return make_event(
+      id, "removed", version,
+      {{"completion_sequence", attempt.ordinal.value},
+       {"cause", state.removal_intent.accepted.rules_revision > 0 ? "retention" : "operator"},
+       {"kept_exported", attempt <= state.kept_attempt}});
 }
 
 ObjectHeader make_object_header(const catalog::Version& version,
