@@ -295,11 +295,8 @@ def test_copies_continue_logs_without_o_append_after_a_restart(testbed):
     assert count_stored_bytes(agent) == sum(map(len, contents))
 
 
-@pytest.mark.parametrize("options", [
-    "copytruncate", "copytruncate\ncompress", "renamecopy",
-    "copytruncate\ncompress\ncompresscmd /usr/bin/xz\ncompressext .xz",
-    "copytruncate\ncompress\ncompresscmd /usr/bin/zstd\ncompressext .zst"])
-def test_copy_outside_the_spool_continues_a_log_after_a_stop(testbed, options):
+def rotate_while_stopped(testbed, options, lines):
+    """Stops an agent after it has sent "sent". Rotates its log out of the spool after each line."""
     agent = Agent(open_route(testbed), FOLLOW_RULE)
     path = agent.spool / "engine.log"
     old_directory = testbed.make_path("old")
@@ -312,9 +309,20 @@ def test_copy_outside_the_spool_continues_a_log_after_a_stop(testbed, options):
         agent.start()
         agent.wait_for_commit()
         agent.process.stop()
-        writer.write(b" unsent")
-    run_checked([shutil.which("logrotate", path=SEARCH_PATH), "--force",
-                 "--state", testbed.make_path("logrotate.state"), config_path])
+    for line in lines:
+        with path.open("ab") as writer:
+            writer.write(line)
+        run_checked([shutil.which("logrotate", path=SEARCH_PATH), "--force",
+                     "--state", testbed.make_path("logrotate.state"), config_path])
+    return agent, old_directory
+
+
+@pytest.mark.parametrize("options", [
+    "copytruncate", "copytruncate\ncompress", "renamecopy",
+    "copytruncate\ncompress\ncompresscmd /usr/bin/xz\ncompressext .xz",
+    "copytruncate\ncompress\ncompresscmd /usr/bin/zstd\ncompressext .zst"])
+def test_copy_outside_the_spool_continues_a_log_after_a_stop(testbed, options):
+    agent, old_directory = rotate_while_stopped(testbed, options, [b" unsent"])
     agent.start()
     agent.wait_for_log('saved "engine.log" ')
     assert agent.fetch_text("engine.log") == "sent unsent"
@@ -324,23 +332,7 @@ def test_copy_outside_the_spool_continues_a_log_after_a_stop(testbed, options):
 
 @pytest.mark.parametrize("options", ["copytruncate", "copytruncate\ncompress", "create"])
 def test_generation_that_was_rotated_out_of_the_spool_unread_is_saved(testbed, options):
-    agent = Agent(open_route(testbed), FOLLOW_RULE)
-    path = agent.spool / "engine.log"
-    old_directory = testbed.make_path("old")
-    old_directory.mkdir()
-    config_path = testbed.make_path("logrotate.conf")
-    config_path.write_text(f"{path} {{\nrotate 9\nolddir {old_directory}\n{options}\n}}\n")
-    config_path.chmod(0o644)
-    with path.open("ab", buffering=0) as writer:
-        writer.write(b"sent")
-        agent.start()
-        agent.wait_for_commit()
-        agent.process.stop()
-    for line in (b" unsent", b"second", b"third"):
-        with path.open("ab") as writer:
-            writer.write(line)
-        run_checked([shutil.which("logrotate", path=SEARCH_PATH), "--force",
-                     "--state", testbed.make_path("logrotate.state"), config_path])
+    agent, old_directory = rotate_while_stopped(testbed, options, [b" unsent", b"second", b"third"])
     agent.start()
     wait_for_hashes(agent, [b"sent unsent", b"second", b"third"])
     assert count_stored_bytes(agent) == len("sent unsent" "second" "third")

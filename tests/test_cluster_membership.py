@@ -241,15 +241,7 @@ def test_operator_declares_a_server_lost_after_another_has_rebooted(testbed, etc
 
 def test_server_that_was_wrongly_declared_lost_returns_the_last_copy(testbed, etcd):
     cluster = LocalCluster(testbed, 4, "--etcd", etcd.url)
-    cluster.save_files(cluster.servers[0], 1)
-    cluster.wait_for_stored_bytes(cluster.servers, 3 * 50_000)
-    intact, wiped, stale = (server for server in cluster.servers
-                            if cluster.read_metric(server, "stored_bytes"))
-    cluster.kill_server(stale)
-    cluster.save_files(intact, 1)
-    cluster.kill_server(intact)
-    cluster.kill_server(wiped)
-    shutil.rmtree(wiped["data_dir"])
+    intact, wiped, stale = cluster.leave_one_copy()
     for server in (wiped, stale):
         testbed.start_process(server["name"], server["command"])
     wait_until(lambda: change_map(etcd, "remove", intact["name"], "--lost").returncode == 0,

@@ -4,7 +4,6 @@ docs/guarantees.md. With its trigger it is an expected failure, and without it m
 import contextlib
 import os
 import re
-import shutil
 import signal
 import socket
 import subprocess
@@ -213,15 +212,7 @@ def test_wrong_declaration_of_a_loss_gives_no_wrong_answer(testbed, has_trigger)
     """Two replicas save a file. One loses its disk, and the other only stops."""
     etcd = Etcd(testbed)
     cluster = LocalCluster(testbed, 4, "--etcd", etcd.url)
-    cluster.save_files(cluster.servers[0], 1)
-    cluster.wait_for_stored_bytes(cluster.servers, 3 * 50_000)
-    intact, wiped, stale = (server for server in cluster.servers
-                            if cluster.read_metric(server, "stored_bytes"))
-    cluster.kill_server(stale)
-    cluster.save_files(intact, 1)
-    for server in (intact, wiped):
-        cluster.kill_server(server)
-    shutil.rmtree(wiped["data_dir"])
+    intact, wiped, stale = cluster.leave_one_copy()
     for server in [wiped, stale] + [intact] * (not has_trigger):
         testbed.start_process(server["name"], server["command"])
     if has_trigger:

@@ -37,6 +37,15 @@ def wait_for_listing(server, names):
     wait_until(lambda: list_spool_names(server) == names, f"a listing of {names}")
 
 
+def leave_delayed_listing(agent, start_delay):
+    """Kills `agent` after it has sent a listing with "old.mp4", which `start_delay` delays."""
+    time.sleep(8)  # The interval between listings.
+    start_delay()
+    agent.add_file("old.mp4", 10)
+    time.sleep(8)
+    agent.process.kill()
+
+
 def apply_configuration(server):
     path = server.testbed.make_path("fleet.toml")
     path.write_text("")
@@ -56,11 +65,7 @@ def test_delayed_listing_does_not_replace_a_later_one(testbed, wrapper):
     agent = create_agent(testbed, paused_server)
     agent.start()
     wait_until((peer.data_directory / "listings" / b"truck-1".hex()).exists, "the first listing")
-    time.sleep(8)  # The interval between listings.
-    paused_server.process.send_signal(signal.SIGSTOP)
-    agent.add_file("old.mp4", 10)
-    time.sleep(8)
-    agent.process.kill()
+    leave_delayed_listing(agent, lambda: paused_server.process.send_signal(signal.SIGSTOP))
     agent = create_agent(testbed, peer)
     agent.add_file("new.mp4", 10)
     agent.start(wrapper=wrapper)
@@ -107,11 +112,7 @@ def delay_listing(testbed, server, address, is_holding, wrapper=()):
     agent.add_file("first.mp4", 10)
     agent.start(wrapper=wrapper)
     wait_for_listing(server, ["first.mp4"])
-    time.sleep(8)  # The interval between listings.
-    is_holding.set()
-    agent.add_file("old.mp4", 10)
-    time.sleep(8)
-    agent.process.kill()
+    leave_delayed_listing(agent, is_holding.set)
 
 
 def test_new_connection_admits_no_delayed_listing(testbed):
@@ -268,11 +269,7 @@ def test_paused_server_hides_no_listing_from_after_a_snapshot(testbed):
     agent.add_file("first.mp4", 10)
     agent.start(wrapper=["unshare", "--time", "--monotonic", 3600])
     wait_for_listing(peer, ["first.mp4"])
-    time.sleep(8)  # The interval between listings.
-    paused_server.process.send_signal(signal.SIGSTOP)
-    agent.add_file("old.mp4", 10)
-    time.sleep(8)
-    agent.process.kill()
+    leave_delayed_listing(agent, lambda: paused_server.process.send_signal(signal.SIGSTOP))
     agent = create_agent(testbed, peer)
     agent.add_file("a.mp4", 10)
     agent.start()

@@ -14,4 +14,4 @@ not help a stream that ends at once. The first analysis also rejected progress m
 
 **Cost.** Two new messages, which 0.2.0 skips, so its trucks and servers still time out. So does a truck whose server restarts again more than 61 s into the read-back.
 
-**Tests.** `ReadErrorTest.AWriterLearnsTheProgressOfAReadBackThatTheQuorumNeeds` and `ClientTest.WaitsForALongReadBackButNotForItsRepetition`.
+**Tests.** `SlowReadBackTest.AWriterLearnsTheProgressOfAReadBackThatTheQuorumNeeds` and `ClientTest.WaitsForALongReadBackButNotForItsRepetition`.

@@ -8,4 +8,4 @@
 
 **Cost.** None. The truck's deadline still restarts only for a new maximum.
 
-**Test.** `ReadErrorTest.AWriterThatOpensDuringAReadBackLearnsItsProgress`.
+**Test.** `SlowReadBackTest.AWriterThatOpensDuringAReadBackLearnsItsProgress`.

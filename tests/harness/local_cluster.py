@@ -4,6 +4,7 @@ import contextlib
 import json
 import os
 import select
+import shutil
 import signal
 import subprocess
 from collections.abc import Iterator
@@ -103,6 +104,19 @@ class LocalCluster:
         for (truck, path), sender in senders.items():
             assert sender.wait() == 0, sender.describe()
             self.saved_files[truck, path.name] = compute_sha256(path)
+
+    def leave_one_copy(self) -> tuple[ServerEntry, ServerEntry, ServerEntry]:
+        """Saves a file on two replicas, kills all three, and deletes one of the two copies."""
+        self.save_files(self.servers[0], 1)
+        self.wait_for_stored_bytes(self.servers, 3 * 50_000)
+        intact, wiped, stale = (server for server in self.servers
+                                if self.read_metric(server, "stored_bytes"))
+        self.kill_server(stale)
+        self.save_files(intact, 1)
+        self.kill_server(intact)
+        self.kill_server(wiped)
+        shutil.rmtree(wiped["data_dir"])
+        return intact, wiped, stale
 
     def check_saved_files(self, server: ServerEntry) -> None:
         """Lists and reads every saved file through `server`."""

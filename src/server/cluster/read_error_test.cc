@@ -197,45 +197,45 @@ TEST(ReadErrorCrashTest, PowerLossAtAnyTimeOfTheRepairKeepsTheCopy) {
   }
 }
 
-TEST_F(ReadErrorTest, AWriterLearnsTheProgressOfAReadBackThatTheQuorumNeeds) {
-  file_ = make_test_file("file", 20 * kMebibyte);
-  const std::uint64_t prefix_size = file_.seal.size - 1;
-  const upload::Ordinal ordinal = cluster_.take_ordinal();
-  cluster_.upload_prefix(0, file_, prefix_size, ordinal);
-  cluster_.run_for(10s);
-  cluster_.cut_power(2);
-  cluster_.get_disk(1).get_conditions().bytes_per_second = kMebibyte / 2.0;
-  const ingest::WriterId writer_id = cluster_.open_writer(0, file_, ordinal);
-  ASSERT_TRUE(cluster_.run_until([&] { return cluster_.get_log(writer_id).opened.has_value(); }));
-  cluster_.append_range(writer_id, file_, prefix_size, file_.seal.size);
-  for (int count = 0; count < 3; ++count) {
-    const std::uint64_t size = cluster_.get_log(writer_id).checked_size;
+// A writer appends the last byte of a file, and the quorum needs a replica with a slow disk.
+class SlowReadBackTest : public ReadErrorTest {
+ protected:
+  void SetUp() override {
+    file_ = make_test_file("file", 20 * kMebibyte);
+    const std::uint64_t prefix_size = file_.seal.size - 1;
+    cluster_.upload_prefix(0, file_, prefix_size, ordinal_);
+    cluster_.run_for(10s);
+    cluster_.cut_power(2);
+    cluster_.get_disk(1).get_conditions().bytes_per_second = kMebibyte / 2.0;
+    writer_id_ = cluster_.open_writer(0, file_, ordinal_);
     ASSERT_TRUE(
-        cluster_.run_until([&] { return cluster_.get_log(writer_id).checked_size > size; }, 15s));
+        cluster_.run_until([&] { return cluster_.get_log(writer_id_).opened.has_value(); }));
+    cluster_.append_range(writer_id_, file_, prefix_size, file_.seal.size);
   }
-  EXPECT_TRUE(cluster_.run_until([&] { return cluster_.get_log(writer_id).is_completed; }));
+
+  void wait_for_progress_reports() {
+    for (int count = 0; count < 3; ++count) {
+      const std::uint64_t size = cluster_.get_log(writer_id_).checked_size;
+      ASSERT_TRUE(cluster_.run_until(
+          [&] { return cluster_.get_log(writer_id_).checked_size > size; }, 15s));
+    }
+  }
+
+  const upload::Ordinal ordinal_ = cluster_.take_ordinal();
+  ingest::WriterId writer_id_{};
+};
+
+TEST_F(SlowReadBackTest, AWriterLearnsTheProgressOfAReadBackThatTheQuorumNeeds) {
+  ASSERT_NO_FATAL_FAILURE(wait_for_progress_reports());
+  EXPECT_TRUE(cluster_.run_until([&] { return cluster_.get_log(writer_id_).is_completed; }));
 }
 
-TEST_F(ReadErrorTest, AWriterThatOpensDuringAReadBackLearnsItsProgress) {
-  file_ = make_test_file("file", 20 * kMebibyte);
-  const std::uint64_t prefix_size = file_.seal.size - 1;
-  const upload::Ordinal ordinal = cluster_.take_ordinal();
-  cluster_.upload_prefix(0, file_, prefix_size, ordinal);
-  cluster_.run_for(10s);
-  cluster_.cut_power(2);
-  cluster_.get_disk(1).get_conditions().bytes_per_second = kMebibyte / 2.0;
-  ingest::WriterId writer_id = cluster_.open_writer(0, file_, ordinal);
-  ASSERT_TRUE(cluster_.run_until([&] { return cluster_.get_log(writer_id).opened.has_value(); }));
-  cluster_.append_range(writer_id, file_, prefix_size, file_.seal.size);
+TEST_F(SlowReadBackTest, AWriterThatOpensDuringAReadBackLearnsItsProgress) {
   cluster_.run_for(3s);
-  cluster_.get_node(0).handle_request({writer_id, ingest::CloseRequest{}});
-  writer_id = cluster_.open_writer(1, file_, ordinal);
-  for (int count = 0; count < 3; ++count) {
-    const std::uint64_t size = cluster_.get_log(writer_id).checked_size;
-    ASSERT_TRUE(
-        cluster_.run_until([&] { return cluster_.get_log(writer_id).checked_size > size; }, 15s));
-  }
-  EXPECT_TRUE(cluster_.run_until([&] { return cluster_.get_log(writer_id).opened.has_value(); }));
+  cluster_.get_node(0).handle_request({writer_id_, ingest::CloseRequest{}});
+  writer_id_ = cluster_.open_writer(1, file_, ordinal_);
+  ASSERT_NO_FATAL_FAILURE(wait_for_progress_reports());
+  EXPECT_TRUE(cluster_.run_until([&] { return cluster_.get_log(writer_id_).opened.has_value(); }));
 }
 
 }  // namespace

@@ -48,10 +48,7 @@ TEST_F(FollowTest, IdleOpenLogNeitherFailsNorCompletesNorBlocks) {
 }
 
 TEST_F(FollowTest, RenamedLogCompletesOnlyAfterItsWriterHasClosedIt) {
-  std::ofstream writer(path_);
-  writer << "one" << std::flush;
-  start_agent();
-  run_agent(1s);
+  std::ofstream writer = start_with_open_log();
   rotate_by_rename();
   append_line("next");
   rotate_by_rename();
@@ -240,10 +237,7 @@ TEST_F(FollowTest, ReusedFileIsTheLatestVersion) {
 }
 
 TEST_F(FollowTest, RotatedLogThatStaysOpenBlocksNoLaterVersion) {
-  std::ofstream writer(path_);
-  writer << "one" << std::flush;
-  start_agent();
-  run_agent(1s);
+  std::ofstream writer = start_with_open_log();
   rotate_by_rename();
   append_line("next");
   rotate_by_rename();
@@ -255,10 +249,7 @@ TEST_F(FollowTest, RotatedLogThatStaysOpenBlocksNoLaterVersion) {
 }
 
 TEST_F(FollowTest, DeletedLogThatWasOvertakenSurvivesAReload) {
-  std::ofstream writer(path_);
-  writer << "one" << std::flush;
-  start_agent();
-  run_agent(1s);
+  std::ofstream writer = start_with_open_log();
   remove(path_);
   append_line("next");
   run_until_removed("engine.log");
@@ -355,10 +346,7 @@ TEST_F(FollowTest, GrowingLogReachesItsDeadlineAcrossARestart) {
 }
 
 TEST_F(FollowTest, OvertakenLogThatReturnsToTheSpoolKeepsItsNameAndOrder) {
-  std::ofstream writer(path_);
-  writer << "one" << std::flush;
-  start_agent();
-  run_agent(1s);
+  std::ofstream writer = start_with_open_log();
   const TemporarySpool outside;
   rename(path_, outside.directory / "log");
   append_line("next");
@@ -373,10 +361,7 @@ TEST_F(FollowTest, OvertakenLogThatReturnsToTheSpoolKeepsItsNameAndOrder) {
 
 TEST_F(FollowTest, OvertakenLogKeepsItsRuleUnderItsNewName) {
   config_.spool.rules.rules.push_back({.pattern = "*", .is_expendable = true});
-  std::ofstream writer(path_);
-  writer << "one" << std::flush;
-  start_agent();
-  run_agent(1s);
+  std::ofstream writer = start_with_open_log();
   rotate_by_rename();
   append_line("next");
   run_until_removed("engine.log");
@@ -408,10 +393,7 @@ TEST_F(FollowTest, LogThatWaitsForALinkBlocksNoLaterVersionWithAnotherRule) {
 
 TEST_F(FollowTest, SingleRunCompletesALogBehindAnOpenOne) {
   config_.runs_once = true;
-  std::ofstream writer(path_);
-  writer << "one" << std::flush;
-  start_agent();
-  run_agent(1s);
+  std::ofstream writer = start_with_open_log();
   rotate_by_rename();
   append_line("next");
   rotate_by_rename();

@@ -1,6 +1,8 @@
 // An agent that follows "engine.log", and the rotations of that log.
 #pragma once
 
+#include <fstream>
+
 #include "truck/agent/io/testing/agent_fixture.h"
 
 namespace haul::agent {
@@ -14,6 +16,15 @@ class FollowTest : public AgentFixture {
   void append_line(const std::string& line) {
     spool_.append_to_file("engine.log", line);
     if (agent_) run_agent(1s);
+  }
+
+  // Starts the agent on a log with the content "one", and returns its writer.
+  std::ofstream start_with_open_log() {
+    std::ofstream writer(path_);
+    writer << "one" << std::flush;
+    start_agent();
+    run_agent(1s);
+    return writer;
   }
 
   void shift_old_logs() const {
