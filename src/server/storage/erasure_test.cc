@@ -13,7 +13,7 @@ using ::testing::IsEmpty;
 using ::testing::StartsWith;
 
 // The journal is small, so that a few commits replace it by a table.
-constexpr StoreConfig kConfig{.scrub_bytes_per_second = 0, .journal_bytes = 64 * kKibibyte};
+constexpr StoreConfig kErasureConfig{.scrub_bytes_per_second = 0, .journal_bytes = 64 * kKibibyte};
 constexpr std::string_view kMarker = "erase-me";
 // Not a multiple of the 64 bytes of a SHA-256 block.
 constexpr std::size_t kCommitSize = 1000;
@@ -52,7 +52,7 @@ TEST(ErasureTest, RemovalPurgesTheIndexDespiteAPowerLossAndKeepsOtherPrefixes) {
   const TestFile file = make_marked_file();
   const TestFile other = make_test_file("other", 30 * kCommitSize);
   for (int step_count = 0; step_count < 120; ++step_count) {
-    StoreHarness harness(step_count, kConfig);
+    StoreHarness harness(step_count, kErasureConfig);
     upload_prefixes(harness, file, other);
     ASSERT_THAT(list_files_with_marker(harness), Contains(StartsWith(std::string(kTablePrefix))));
     ASSERT_TRUE(harness.remove_file(file));
@@ -68,7 +68,7 @@ TEST(ErasureTest, RemovalPurgesTheIndexDespiteAPowerLossAndKeepsOtherPrefixes) {
 
 TEST(ErasureTest, FormerReplicaKeepsNoByteOfAnErasedRecord) {
   const TestFile file = make_marked_file();
-  StoreHarness harness(1, kConfig);
+  StoreHarness harness(1, kErasureConfig);
   upload_prefixes(harness, file, make_test_file("other", 30 * kCommitSize));
   ASSERT_TRUE(harness.upload_file(file).is_completed);
   harness.run_for(1min);
@@ -81,7 +81,7 @@ TEST(ErasureTest, FormerReplicaKeepsNoByteOfAnErasedRecord) {
 TEST(ErasureTest, StartFreesABatchThatACrashKeptOutOfTheIndex) {
   const TestFile file = make_marked_file();
   const TestFile other = make_test_file("other", kCommitSize);
-  StoreHarness harness(1, kConfig);
+  StoreHarness harness(1, kErasureConfig);
   ASSERT_TRUE(harness.upload_file(other).is_completed);
   harness.append_range(harness.open_writer(file), file, 0, kCommitSize);
   ASSERT_TRUE(harness.run_until([&] { return !list_files_with_marker(harness).empty(); }));
@@ -98,7 +98,7 @@ TEST(ErasureTest, BytesThatDoNotExtendTheCopyAreNotWritten) {
   const TestFile file = make_test_file("marked", kCommitSize);
   TestFile divergent_file = make_marked_file();
   divergent_file.key = file.key;
-  StoreHarness harness(1, kConfig);
+  StoreHarness harness(1, kErasureConfig);
   const StoreHarness::WriterId writer_id = harness.open_writer(divergent_file);
   harness.append_range(writer_id, file, 0, kCommitSize);
   harness.append_range(writer_id, divergent_file, kCommitSize, 10 * kCommitSize,

@@ -10,11 +10,12 @@ namespace {
 
 using ::testing::HasSubstr;
 
-constexpr StoreConfig kConfig{.journal_bytes = kMebibyte, .reserve_bytes = 64 * kKibibyte};
+constexpr StoreConfig kSmallReserveConfig{.journal_bytes = kMebibyte,
+                                          .reserve_bytes = 64 * kKibibyte};
 
 class LostFilesTest : public ::testing::Test, public StoreHarness {
  protected:
-  LostFilesTest() : StoreHarness(1, kConfig) { upload_file(file_); }
+  LostFilesTest() : StoreHarness(1, kSmallReserveConfig) { upload_file(file_); }
 
   std::string find_newest_file(std::string_view prefix) {
     std::vector<std::string> names = file_system_.list_files().value();

@@ -6,7 +6,7 @@ namespace {
 
 constexpr double kMaxCommitGapSeconds = 3;
 const emulator::MiddleboxConfig kProxy{emulator::TerminatingProxyConfig{}};
-const emulator::MiddleboxConfig kStrip{emulator::StripOptionsConfig{}};
+const emulator::MiddleboxConfig kOptionStripper{emulator::StripOptionsConfig{}};
 
 class ServerFailoverTest : public UploadFixture {
  protected:
@@ -79,12 +79,13 @@ TEST_P(TimedFailoverTest, ResumesCommitsSoonAfterAServerDiesDuringTheUpload) {
 
 INSTANTIATE_TEST_SUITE_P(EachStep, TimedFailoverTest,
                          testing::Combine(testing::Values(std::vector<emulator::MiddleboxConfig>(),
-                                                          std::vector{kStrip}, std::vector{kProxy}),
+                                                          std::vector{kOptionStripper},
+                                                          std::vector{kProxy}),
                                           testing::Range(30, 330, 40)));
 
 // Each Progress message confirms less than 8 KiB: 100 ms at 0.5 Mbit/s.
 TEST_F(ServerFailoverTest, LeavesAServerThatDoesNotCommitOnSlowPlainTcp) {
-  start_hosts({make_path(0.5, 45ms, {kStrip})}, 3);
+  start_hosts({make_path(0.5, 45ms, {kOptionStripper})}, 3);
   enqueue_file("file", 1'000'000);
   run_until(3s);
   EXPECT_LT(measure_failover_delay(), kMaxCommitGapSeconds);

@@ -8,7 +8,7 @@
 namespace haul::cluster {
 namespace {
 
-constexpr Duration kPollInterval = 250ms;
+constexpr Duration kExecutorPollInterval = 250ms;
 
 // The request is idempotent, so the next replica gets it when one falls silent. A replica that
 // answers pings is awaited without a timeout, since each step of its deletion has one.
@@ -45,7 +45,7 @@ class DeleteOperation final : public Operation {
   void handle_timeout() override {
     if (std::ranges::any_of(executors_, std::bind_front(&DeleteOperation::is_reachable, this))) {
       contact_time_ = context_.now;
-      return start_timer(kPollInterval);
+      return start_timer(kExecutorPollInterval);
     }
     if (context_.now - contact_time_ < context_.config.operation_timeout) return select_executor();
     finish();
@@ -60,7 +60,7 @@ class DeleteOperation final : public Operation {
   }
 
   void select_executor() {
-    start_timer(kPollInterval);
+    start_timer(kExecutorPollInterval);
     const auto get_rank = [this](ServerId server) {
       const PeerLink* link = context_.links.find_link(server);
       return std::pair(is_reachable(server), link == nullptr || link->get_condition().is_caught_up);

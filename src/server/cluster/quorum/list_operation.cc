@@ -9,7 +9,7 @@ namespace haul::cluster {
 namespace {
 
 // Between the questions to a server whose answer did not suffice.
-constexpr Duration kPollInterval = 250ms;
+constexpr Duration kListPollInterval = 250ms;
 constexpr Duration kPeerCheckTimeout = 2s;
 // ListScope::kEveryServer waits this long for a server that is not silent.
 constexpr Duration kLastServerTimeout = 3s;
@@ -48,7 +48,7 @@ class ListOperation final : public Operation {
     reply_counts_.clear();
     uncovered_count_ = request_.truck ? 1 : placement.get_map().partition_count;
     for (const auto& entry : servers_) ask_server(entry.first);
-    start_timer(kPollInterval);
+    start_timer(kListPollInterval);
   }
 
   void resend_request(ServerId peer) override {
@@ -83,7 +83,7 @@ class ListOperation final : public Operation {
       for (const auto& [id, server] : servers_) {
         if (!server.is_awaited && is_stale(id, server.reply)) ask_server(id);
       }
-      return start_timer(kPollInterval);
+      return start_timer(kListPollInterval);
     }
     finish();
     const auto answer_count = std::ranges::count_if(
@@ -349,13 +349,13 @@ class PeerCheckWait final : public Operation {
         callback_(std::move(callback)),
         expiry_time_(context.now + kPeerCheckTimeout) {}
 
-  void send_requests() override { start_timer(kPollInterval); }
+  void send_requests() override { start_timer(kListPollInterval); }
   void resend_request(ServerId /*peer*/) override {}
   void handle_reply(ServerId /*sender*/, MessageBody& /*body*/) override {}
 
   void handle_timeout() override {
     if (context_.now < expiry_time_ && awaits_peer_check(context_))
-      return start_timer(kPollInterval);
+      return start_timer(kListPollInterval);
     finish();
     callback_();
   }

@@ -11,7 +11,7 @@ namespace haul::cluster {
 namespace {
 
 // A voter that has answered may recover meanwhile.
-constexpr Duration kPollInterval = 250ms;
+constexpr Duration kConfirmationPollInterval = 250ms;
 
 // One round of requests. The calls that arrive meanwhile wait for the next.
 class ConfirmOperation final : public Operation {
@@ -45,7 +45,7 @@ class ConfirmOperation final : public Operation {
         }
       }
     }
-    start_timer(kPollInterval);
+    start_timer(kConfirmationPollInterval);
   }
 
   void resend_request(ServerId peer) override {

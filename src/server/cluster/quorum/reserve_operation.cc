@@ -10,7 +10,7 @@ namespace {
 
 using upload::Ordinal;
 
-constexpr Duration kPollInterval = 150ms;
+constexpr Duration kGrantPollInterval = 150ms;
 // Two reservations that deny each other wait a random part of this, times their denial count.
 constexpr Duration kContentionDelay = 5ms;
 // Half of the epochs are valid under any clock, and the others become so one by one until 2055.
@@ -59,7 +59,7 @@ class ReserveOperation final : public Operation {
     if (needs_votes()) {
       votes_.send_requests(get_id(), {request_.key.truck, request_.ordinal.get_epoch()});
     }
-    start_timer(kPollInterval);
+    start_timer(kGrantPollInterval);
   }
 
   void resend_request(ServerId peer) override {
@@ -121,7 +121,7 @@ class ReserveOperation final : public Operation {
       if (replica.reply.is_granted || std::exchange(replica.is_awaited, true)) continue;
       context_.send_message(replica.server, get_id(), request_);
     }
-    start_timer(kPollInterval);
+    start_timer(kGrantPollInterval);
   }
 
  private:

@@ -18,7 +18,7 @@ constexpr Duration kPageInterval = 10ms;
 constexpr int kCatalogPageRequestCount = 6;
 // After a temporary error, so that an outage does not consume the pass.
 constexpr Duration kFailurePause = 10s;
-constexpr Duration kRetryInterval = 1s;
+constexpr Duration kScrubRetryInterval = 1s;
 constexpr std::size_t kMaxFailedKeyCount = 32;
 
 }  // namespace
@@ -81,7 +81,7 @@ void ArchiveScrub::process(TimePoint now) {
 }
 
 void ArchiveScrub::retry_record(TimePoint now) {
-  retry_time_ = now + kRetryInterval;
+  retry_time_ = now + kScrubRetryInterval;
   if (progress_.failed_keys.empty()) {
     failure_.clear();
     return save_progress();

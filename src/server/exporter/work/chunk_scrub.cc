@@ -11,7 +11,7 @@ namespace haul::exporter {
 namespace {
 
 // Every server lists all chunks: 240 requests per pass for 12,000 uploading trucks.
-constexpr Duration kMaxPassInterval = 1h;
+constexpr Duration kMaxChunkScrubInterval = 1h;
 constexpr std::array<Duration, 3> kSweepDelays{2s, 30s, 5min};
 constexpr std::size_t kMaxScheduledSweepCount = 65536;
 
@@ -53,7 +53,7 @@ void ChunkScrub::process(TimePoint now) {
   if (after_) return read_page();
   previous_directories_ = std::exchange(directories_, {});
   after_ = "";
-  timer_.time = now + std::min(context_.config.scrub_interval, kMaxPassInterval);
+  timer_.time = now + std::min(context_.config.scrub_interval, kMaxChunkScrubInterval);
 }
 
 void ChunkScrub::read_page() {
