@@ -47,8 +47,6 @@ function(add_layer)
   endif()
 
   set(test_libraries haul_${name} ${layer_TEST_DEPENDS} GTest::gmock)
-  set_source_files_properties(${test_sources} ${fixture_sources} PROPERTIES COMPILE_DEFINITIONS
-                              HAUL_SOURCE_DIR="${PROJECT_SOURCE_DIR}")
   if(fixture_sources)
     add_library(haul_${name}_testing STATIC EXCLUDE_FROM_ALL ${fixture_sources})
     target_link_libraries(haul_${name}_testing PUBLIC ${test_libraries})
@@ -58,6 +56,8 @@ function(add_layer)
   if(test_sources)
     add_executable(${name}_test ${test_sources})
     target_link_libraries(${name}_test PRIVATE ${test_libraries} GTest::gtest_main)
+    # On the target, since a file with its own definitions is excluded from unity sources.
+    target_compile_definitions(${name}_test PRIVATE HAUL_SOURCE_DIR="${PROJECT_SOURCE_DIR}")
     use_precompiled_header(${name}_test)
     if(NOT layer_TEST_SHARD_COUNT)
       set(layer_TEST_SHARD_COUNT 4)

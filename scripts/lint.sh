@@ -31,6 +31,18 @@ check_planted_bugs() {
   return "$result"
 }
 
+# clang-tidy reports an unused one only in its main file, and so in no file of a unity source.
+check_using_declarations() {
+  local path name result=0
+  while IFS=: read -r path name; do
+    name=${name##*:} name=${name%;}
+    if [ "$(sed 's|//.*||' "$path" | grep -cw "$name")" -lt 2 ]; then
+      echo "$path: the using-declaration of $name is unused" && result=1
+    fi
+  done < <(list_files '*.cc' | xargs -0 grep -HoE '^using [a-zA-Z_0-9:]+::\w+;')
+  return "$result"
+}
+
 run_clang_tidy() {
   clang-tidy-16 --quiet --extra-arg=-Wno-unknown-warning-option "$@" 2>&1 |
     sed '/ warnings* generated\.$/d'
@@ -40,11 +52,13 @@ run_clang_tidy() {
 # Most of clang-tidy's time goes to the headers, so it first tries several files as one source.
 # Names in unnamed namespaces can collide there; only a finding in a single file counts.
 check_unity_source() {
-  local files
+  local files warning_flag=-w
+  # The tests must also pass clang's warnings. Joining files causes spurious ones of -Wshadow.
+  if [[ $1 == *_test.dir/* || $1 == *_testing.dir/* ]]; then warning_flag=-Wno-shadow; fi
   if [[ $1 != */Unity/* ]]; then
     run_clang_tidy -p build/lint-unity "$1"
   elif ! run_clang_tidy -p build/lint-unity --checks=-bugprone-suspicious-include \
-    --extra-arg=-w "$1" > /dev/null; then
+    --extra-arg="$warning_flag" "$1" > /dev/null; then
     mapfile -t files < <(sed -n 's/^#include "\(.*\)"$/\1/p' "$1")
     run_clang_tidy -p build/lint "${files[@]}"
   fi
@@ -60,7 +74,7 @@ check_cpp() {
 
 exit_code=0
 for check in check_format check_python_style check_python_types check_shell_scripts \
-  check_javascript check_planted_bugs check_cpp; do
+  check_javascript check_planted_bugs check_using_declarations check_cpp; do
   if "$check"; then echo "$check: passed"; else echo "$check: FAILED" && exit_code=1; fi
 done
 exit $exit_code
