@@ -3,6 +3,8 @@ PYTHON := /usr/bin/python3
 JOBS ?= $(shell nproc)
 # System tests mostly wait for emulated links, so even two cores run several at once.
 SYSTEM_TEST_JOBS ?= $(shell echo $$(( $(JOBS) < 8 ? 4 : $(JOBS) * 3 / 4 )))
+# An exclusive test has at most ten busy threads, and needs a processor for each.
+EXCLUSIVE_TEST_JOBS ?= $(shell echo $$(( $$(nproc) < 20 ? 1 : $$(nproc) / 10 )))
 export PATH := $(CURDIR)/build/tools/bin:$(PATH)
 
 .PHONY: build build-tests test check demo lint clean
@@ -22,7 +24,8 @@ build-tests:
 test: build-tests
 	ctest --test-dir build/release --parallel $(JOBS) --output-on-failure --no-tests=error
 	$(PYTHON) -m pytest --numprocesses $(SYSTEM_TEST_JOBS) --durations 20 -m "not exclusive"
-	flock build/load.lock $(PYTHON) -m pytest -m exclusive
+	flock build/load.lock $(PYTHON) -m pytest --numprocesses $(EXCLUSIVE_TEST_JOBS) \
+	  --partition-processors --durations 10 -m exclusive
 
 # Builds and runs the tests of one layer in the development build: make check LAYER=server/cluster
 LAYER_NAME = $(subst /,_,$(patsubst src/%,%,$(LAYER:/=)))

@@ -1,5 +1,6 @@
 """Fixtures and markers of the system tests."""
 
+import os
 import shutil
 from collections.abc import Generator, Iterator
 from pathlib import Path
@@ -17,6 +18,17 @@ SANITIZER_REPORT_MARKERS = ("Sanitizer:", "runtime error:", "internal invariant 
 
 def pytest_addoption(parser: pytest.Parser) -> None:
     parser.addoption("--fail-on-skip", action="store_true", help="report skipped tests as failed")
+    parser.addoption("--partition-processors", action="store_true",
+                     help="pin each worker of --numprocesses to processors that no other one uses")
+
+
+def pytest_configure(config: pytest.Config) -> None:
+    worker = getattr(config, "workerinput", None)
+    if worker and config.getoption("--partition-processors"):
+        processors = sorted(os.sched_getaffinity(0))
+        index, count = int(worker["workerid"].removeprefix("gw")), worker["workercount"]
+        start, end = (len(processors) * boundary // count for boundary in (index, index + 1))
+        os.sched_setaffinity(0, processors[start:end])
 
 
 @pytest.hookimpl(hookwrapper=True)
