@@ -4,7 +4,8 @@ import json
 import sys
 from collections import Counter, defaultdict
 
-from check_probes import EXIT_NOT_FOUND, EXIT_UNAVAILABLE, ProbeChecker, generate_content
+from check_operations import OperationChecker
+from check_probes import EXIT_NOT_FOUND, EXIT_UNAVAILABLE, generate_content
 
 
 class NameHistory:
@@ -211,7 +212,11 @@ def read_entries(path):
 
 
 def group_by_name(entries):
-    archive_outages = [entry for entry in entries if entry.get("kind") == "missing_archive"]
+    archive_outages = [
+        entry for entry in entries
+        if entry.get("kind") in ("missing_archive", "archive_outage")
+        or entry["operation"] == "archive_move"
+    ]
     names = defaultdict(NameHistory)
     for entry in entries:
         operation, key = entry["operation"], (entry.get("truck"), entry.get("name"))
@@ -239,7 +244,7 @@ def check_file(path):
     """Prints counts and violations, and returns the number of violations."""
     entries = read_entries(path)
     names, counts, violations = group_by_name(entries), Counter(), defaultdict(list)
-    checker = ProbeChecker(entries, names)
+    checker = OperationChecker(entries, names)
     for entry in entries:
         outcome = entry.get("kind", entry.get("exit_code", entry.get("status", "")))
         counts[f"{entry['operation']}:{outcome}"] += 1
@@ -256,7 +261,7 @@ def check_file(path):
             fields = {
                 key: value[-4:] if key == "events" else value
                 for key, value in entry.items()
-                if key not in ("rows", "previous_rows", "objects")
+                if key not in ("rows", "previous_rows", "objects", "keys")
             }
             print(f"VIOLATION {promises} ({len(cases)} times): {description}: {fields}")
     return sum(map(len, violations.values()))

@@ -1,15 +1,54 @@
-"""Shows that each rule of check_probes.py fires: check_rules.py history.jsonl...
+"""Shows that the rules of check_history.py fire: check_rules.py history.jsonl...
 
 Each mutation alters one correct entry of a record. Exit code 1 means that a mutation was not
 reported, or that no record has an entry for it.
 """
 import sys
 
-from check_history import group_by_name, read_entries
-from check_probes import ProbeChecker
+from check_history import check_entry, group_by_name, read_entries
+from check_operations import OperationChecker
 
 # The operation, the fields that select an entry, their replacements, and a part of the violation.
 MUTATIONS = [
+    ("get", {"exit_code": 0, "mode": "hash"}, {"output_sha256": ""}, "P1 U1"),
+    ("get", {"exit_code": 0, "mode": "hash"}, {"exit_code": 3}, "a saved file is absent"),
+    ("get", {"exit_code": 0, "mode": "partial"}, {"output_sha256": ""}, "prefix has wrong bytes"),
+    ("get", {"exit_code": 0, "mode": "partial"}, {"output_size": 0}, "below a reported offset"),
+    ("get", {"is_final": True}, {"exit_code": 75}, "unavailable after"),
+    ("list", {"exit_code": 0}, {"rows": []}, "list omits"),
+    ("send", {"exit_code": 0}, {"end": 10000}, "stalls"),
+    ("send", {"exit_code": 0}, {"events": [[0, "opened", 0, None]]}, "resumes below"),
+    ("agent_send", {}, {"exit_code": None}, "keeps a file"),
+    ("policy_send", {}, {"exit_code": 1}, "fails permanently"),
+    ("policy_get", {"exit_code": 0}, {"exit_code": 3}, "a held file is deleted"),
+    ("policy_get", {"exit_code": 0}, {"exit_code": 3}, "without an order"),
+    ("policy_get", {"exit_code": 0}, {"exit_code": 1}, "permanent failure"),
+    ("policy_get", {"exit_code": 0}, {"output_sha256": ""}, "wrong bytes"),
+    ("policy_get", {"exit_code": 3}, {"exit_code": 0}, "a deleted file is returned"),
+    ("policy_get", {"exit_code": 3, "is_final": True}, {"exit_code": 0}, "expired file remains"),
+    ("policy_remove", {"exit_code": 1}, {"exit_code": 0}, "a held file is deleted"),
+    ("policy_remove", {"exit_code": 1}, {"stderr": ""}, "does not name the case"),
+    ("hold_add", {"exit_code": 0}, {"rows": [{"version_count": 3}]}, "counts a file"),
+    ("hold_add", {}, {"exit_code": 1}, "fails permanently"),
+    ("hold_list", {"exit_code": 0}, {"rows": []}, "omits a hold"),
+    ("hold_list", {"exit_code": 0}, {"start": 10000}, "shows a released hold"),
+    ("retention_show", {"exit_code": 0}, {"rows": [{"rules": []}]}, "replaced rules"),
+    ("policy_objects", {}, {"keys": []}, "has no object"),
+    ("cursor_list", {"exit_code": 0}, {"rows": []}, "misses a completion"),
+    ("cursor_list", {"exit_code": 0}, {"start": 10000}, "repeats a completion"),
+    ("cursor_list", {}, {"operation": "repeated_command", "command": ""}, "stays unavailable"),
+    ("verification", {"exit_code": 0}, {"exit_code": 1}, "exactly the lost objects"),
+    ("verification", {"exit_code": 1}, {"exit_code": 0, "rows": []}, "exactly the lost objects"),
+    ("verification", {}, {"exit_code": None}, "hangs"),
+    ("archive_move", {}, {"is_verified": False}, "does not finish"),
+    ("upgrade", {}, {"exit_codes": [-6]}, "does not exit with 0"),
+    ("feature_metrics", {}, {"maxima": {"waiting_trucks": 0}}, "never used"),
+    ("overload", {}, {"exit_code": 1}, "differs"),
+    ("overload", {}, {"summary": {}}, "no file of the load"),
+    ("overload", {}, {"final_waiting_count": 1}, "trucks wait"),
+    ("intact_item", {}, {"is_done": False}, "P9"),
+    ("intact_item", {}, {"start": -20}, "P9"),
+    ("failing_items", {}, {"states": {"failing-unreadable": False}}, "is lost"),
     ("readiness", {"status": 503}, {"cause": ""}, "O7"),
     ("readiness", {"status": 503}, {"status": 200}, "C9"),
     ("invalid_query", {}, {"status": 206}, "O3"),
@@ -60,20 +99,47 @@ def restore_removed_objects(checker, entry):
     return entry | {"objects": dict.fromkeys(keys) | entry["objects"]}
 
 
+def return_requested_version(checker, entry):
+    return entry | {"exit_code": 0, "output_sha256": entry["sha256"]}
+
+
+def return_first_version(checker, entry):
+    versions = checker.names[entry["truck"], entry["name"]].versions
+    return entry | {"output_sha256": next(iter(versions))}
+
+
+def restore_expired_objects(checker, entry):
+    return entry | {"keys": [read["sha256"] for read in checker.entries["policy_get"]]}
+
+
+def advance_expiry(checker, entry):
+    """Moves a read of an expired file to just after its upload."""
+    [send] = checker.select_entries("policy_send", file=entry["file"])
+    return entry | {"start": send["end"], "end": send["end"]}
+
+
 MUTATIONS += [
+    ("get", {"exit_code": 3, "mode": "hash"}, return_requested_version, "removed version"),
+    ("get", {"exit_code": 0, "mode": "latest"}, return_first_version, "older version"),
+    ("policy_get", {"exit_code": 3}, advance_expiry, "without an order"),
+    ("policy_objects", {}, restore_expired_objects, "a deleted file has an object"),
     ("webhook", {}, reuse_event_id, "one id"),
     ("exports", {}, delete_posts, "not posted"),
     ("exports", {"has_archive": True}, restore_removed_objects, "X6"),
 ]
 
 
+def list_violations(checker, entry):
+    return [*check_entry(entry, checker.names), *checker.list_violations(entry)]
+
+
 def is_mutation_reported(entries, operation, selector, mutation, expected_text):
-    checker = ProbeChecker(entries, group_by_name(entries))
+    checker = OperationChecker(entries, group_by_name(entries))
     for entry in checker.entries[operation]:
-        if not selector.items() <= entry.items() or checker.list_violations(entry):
+        if not selector.items() <= entry.items() or list_violations(checker, entry):
             continue
         mutated = mutation(checker, entry) if callable(mutation) else entry | mutation
-        if any(expected_text in " ".join(item) for item in checker.list_violations(mutated)):
+        if any(expected_text in " ".join(item) for item in list_violations(checker, mutated)):
             return True
     return False
 
@@ -85,5 +151,7 @@ if __name__ == "__main__":
         for mutation in MUTATIONS
         if not any(is_mutation_reported(entries, *mutation) for entries in records)
     ]
-    print(f"mutation_count={len(MUTATIONS)} unreported={unreported}")
+    for mutation in unreported:
+        print(f"unreported: {mutation}")
+    print(f"mutation_count={len(MUTATIONS)} unreported_count={len(unreported)}")
     sys.exit(1 if unreported else 0)

@@ -11,12 +11,14 @@ import threading
 import time
 from pathlib import Path
 
-from harness import (HAUL, MIB, limit_rate, processes, remove_rate_limit, run_command, run_haul,
-                     wait_until)
+from archives import LARGE_TRUCK
+from harness import (HAUL, MIB, limit_rate, processes, remove_rate_limit, require_condition,
+                     run_command, run_haul, wait_until)
 from options import options
 
 EXT4_IOC_SHUTDOWN, EXT4_NO_LOG_FLUSH = 0x8004587D, 2
 REPLACEMENT_TIMEOUT_S = 25
+DISK_SIZE_MIB = 6000 if options.overload else 900
 OUTAGE_ACTIONS = {
     "kill": (lambda server: server.stop(signal.SIGKILL), lambda server: server.start()),
     "pause": (
@@ -36,7 +38,7 @@ class FaultInjector:
     def __init__(self, recorder):
         self.recorder, self.cluster = recorder, recorder.cluster
         self.random, self.drained_server = random.Random(options.seed), None
-        self.busy_servers, self.lock = set(), threading.Lock()
+        self.busy_servers, self.lock, self.repair_lock = set(), threading.Lock(), threading.Lock()
 
     def remount_disk(self, server):
         run_command("umount", server.disk_directory)
@@ -144,7 +146,7 @@ class FaultInjector:
 
     def inject_full_disk(self, server, delay_s):
         path = server.disk_directory / "filler"
-        subprocess.run(["fallocate", "-l", "2G", path], capture_output=True)
+        subprocess.run(["fallocate", "-l", f"{2 * DISK_SIZE_MIB}M", path], capture_output=True)
         time.sleep(delay_s)
         path.unlink(missing_ok=True)
 
@@ -169,7 +171,7 @@ class FaultInjector:
                 capture_output=True,
             )
         time.sleep(delay_s / 3)
-        run_command("mount", "-o", "remount,size=950m", backing_directory)
+        run_command("mount", "-o", f"remount,size={DISK_SIZE_MIB + 50}m", backing_directory)
         time.sleep(1)
         if subprocess.run(["touch", probe_path], capture_output=True).returncode:
             server.stop(signal.SIGKILL)
@@ -222,22 +224,70 @@ class FaultInjector:
         server.handle.send_signal(signal.SIGHUP)
 
     def inject_missing_archive(self, server, delay_s):
-        if options.archive:
-            run_command("umount", "--lazy", self.cluster.directory / "archive")
-            start = self.recorder.get_time()
-            time.sleep(delay_s)
-            paths = os.listdir(self.cluster.directory / "archive")
-            self.recorder.record("unmounted_archive", start, paths=paths)
-            run_command(
-                "mount",
-                "--bind",
-                self.cluster.directory / "archive-device",
-                self.cluster.directory / "archive",
-            )
+        run_command("umount", "--lazy", self.cluster.directory / "archive")
+        start = self.recorder.get_time()
+        time.sleep(delay_s)
+        paths = os.listdir(self.cluster.directory / "archive")
+        self.recorder.record("unmounted_archive", start, paths=paths)
+        run_command(
+            "mount",
+            "--bind",
+            self.cluster.directory / "archive-device",
+            self.cluster.directory / "archive",
+        )
+
+    def inject_archive_outage(self, server, delay_s):
+        """Kills or pauses MinIO. Use it in one list of faults only."""
+        process = self.cluster.archive.process
+        begin_outage, end_outage = OUTAGE_ACTIONS[self.random.choice(["kill", "pause"])]
+        begin_outage(process)
+        time.sleep(delay_s * 2)
+        end_outage(process)
+
+    def select_entry_server(self):
+        """The server that receives the large file, whose chunks no other disk has."""
+        address = self.recorder.entry_addresses.get(LARGE_TRUCK)
+        servers = [server for server in self.cluster.servers if server.listen == address]
+        return self.random.choice(servers or self.cluster.servers)
+
+    inject_wipe_entry, inject_power_loss_entry = inject_wipe, inject_power_loss
+
+    def upgrade_servers(self):
+        """Stops all, installs and starts all. One is killed during or just after its migration."""
+        start, servers = self.recorder.get_time(), self.cluster.servers
+        for server in servers:
+            server.handle.send_signal(signal.SIGTERM)
+        exit_codes = [server.handle.wait() for server in servers]
+        for server in servers:
+            server.command[server.command.index(self.cluster.binary)] = HAUL
+            server.start()
+        self.cluster.binary = HAUL
+        time.sleep(self.random.uniform(0.02, 0.3))
+        self.inject_kill(self.random.choice(servers), 0)
+        self.recorder.record("upgrade", start, exit_codes=exit_codes)
+        self.recorder.record("fault", start, kind="upgrade", server=None, delay_s=0)
+
+    def reserve_servers(self, servers):
+        """Returns False if another thread's fault uses one of them."""
+        with self.lock:
+            is_free = not servers & self.busy_servers
+            self.busy_servers |= servers if is_free else set()
+        return is_free
+
+    def release_servers(self, servers):
+        with self.lock:
+            self.busy_servers -= servers
+
+    def restart_with_config(self, server, config):
+        require_condition(lambda: self.reserve_servers({server}), 120, f"server={server.name}")
+        start = self.recorder.get_time()
+        server.config_path.write_text(config)
+        self.inject_terminate(server, 0)
+        self.recorder.record("fault", start, kind="terminate", server=server.name, delay_s=0)
+        time.sleep(1)
+        self.release_servers({server})
 
     def inject_membership(self, server, delay_s):
-        if not self.cluster.use_etcd:
-            return
         server = self.drained_server or server
         arguments = [self.random.choice(["drain", "remove"]), server.name]
         if self.drained_server:
@@ -356,18 +406,18 @@ class FaultInjector:
     def run_faults(self, kinds):
         while self.recorder.get_time() < options.duration:
             kind, server = self.random.choice(kinds), self.random.choice(self.cluster.servers)
-            is_destructive = kind in ("wipe", "restore")
-            if is_destructive and not self.wait_for_repair(60):
-                continue
+            is_destructive = kind in ("wipe", "wipe_entry", "restore")
+            # Further faults would keep restarting the repair that a destructive one waits for.
+            with self.repair_lock:
+                if is_destructive and not self.wait_for_repair(60):
+                    continue
+            server = self.select_entry_server() if kind.endswith("_entry") else server
             needed = set(self.cluster.servers if kind.endswith("_all") else [server])
             if kind in ("corrupt", "lost_segment"):
                 server = self.cluster.servers[0]
                 needed = {server}
-            needed = set() if kind == "membership" else needed
-            with self.lock:
-                is_busy = needed & self.busy_servers
-                self.busy_servers |= set() if is_busy else needed
-            if is_busy:
+            needed = set() if kind in ("membership", "archive_outage") else needed
+            if not self.reserve_servers(needed):
                 time.sleep(0.2)
                 continue
             for member in needed:
@@ -381,8 +431,7 @@ class FaultInjector:
             getattr(self, f"inject_{kind}")(server, delay_s)
             self.recorder.record("fault", start, kind=kind, server=server.name, delay_s=delay_s)
             time.sleep(self.random.uniform(0.6, 2))
-            with self.lock:
-                self.busy_servers -= needed
+            self.release_servers(needed)
 
 
 def set_clock(server, offset):

@@ -31,10 +31,11 @@ def run_command(*arguments, **options):
     return result
 
 
-def run_haul(*arguments, timeout_s=150):
+def run_haul(*arguments, timeout_s=150, binary=HAUL):
     """Returns a CompletedProcess, whose returncode is None after timeout_s."""
     try:
-        return subprocess.run([HAUL, *map(str, arguments)], capture_output=True, timeout=timeout_s)
+        command = [binary, *map(str, arguments)]
+        return subprocess.run(command, capture_output=True, timeout=timeout_s)
     except subprocess.TimeoutExpired as error:
         return subprocess.CompletedProcess(
             arguments, None, error.stdout or b"", error.stderr or b""
@@ -182,7 +183,8 @@ class Server(Process):
         self.credentials = cluster.get_credentials("server", self.name)
         self.cluster_table = ""
         super().__init__(
-            [HAUL, "serve", "--config", self.config_path], cluster.directory / f"{self.name}.log"
+            [cluster.binary, "serve", "--config", self.config_path],
+            cluster.directory / f"{self.name}.log",
         )
 
     def write_config(self, tables=""):
@@ -261,7 +263,9 @@ class Cluster:
 
     ETCD_URL = "http://127.0.0.1:2379"
 
-    def __init__(self, directory, server_count=3, tables="", use_etcd=False):
+    def __init__(self, directory, server_count=3, tables="", use_etcd=False, binary=HAUL):
+        """`binary` is the release of the servers and the operators."""
+        self.binary, self.archive = binary, None
         self.directory, self.use_etcd, self.map_path = directory, use_etcd, directory / "map.json"
         run_command(HAUL, "credentials", "init", "--dir", directory / "ca")
         self.servers = [Server(self, index) for index in range(server_count)]
@@ -297,7 +301,8 @@ class Cluster:
             ).start()
             require_condition(
                 lambda: run_haul(
-                    "cluster", "init", "--etcd", self.ETCD_URL, "--map", self.map_path
+                    "cluster", "init", "--etcd", self.ETCD_URL, "--map", self.map_path,
+                    binary=self.binary,
                 ).returncode
                 == 0,
                 30,
@@ -314,6 +319,27 @@ class Cluster:
             "ready and repaired servers",
         )
         return self
+
+    def wait_for_exports(self):
+        """Until no server has export or webhook work left, or for 120 s."""
+
+        def is_export_idle():
+            return not any(
+                value
+                for server in self.servers
+                for key, value in server.get_metrics().items()
+                if key.startswith(("unexported_", "undelivered_")) or key.endswith("_failing")
+            )
+
+        wait_until(is_export_idle, 120, 1)
+        time.sleep(10)
+
+    def restart_on_empty_disks(self):
+        for server in self.servers:
+            server.stop(signal.SIGKILL)
+            shutil.rmtree(server.data_directory)
+        for server in self.servers:
+            server.start()
 
     def get_credentials(self, role, name):
         path = self.directory / f"credentials-{name}"
@@ -363,13 +389,13 @@ class Cluster:
             self.directory / f"send-{len(processes)}.log",
         ).start(stdin=subprocess.PIPE)
 
-    def create_agent(self, config="", truck="truck-1", servers=None):
+    def create_agent(self, config="", truck="truck-1", servers=None, binary=HAUL):
         directory = Path(tempfile.mkdtemp(dir=self.directory))
         (directory / "spool").mkdir()
         (directory / "agent.toml").write_text(config)
         agent = Process(
             [
-                HAUL,
+                binary,
                 "agent",
                 "--config",
                 directory / "agent.toml",

@@ -46,6 +46,27 @@ def send_http_request(connection, path, headers):
     return response.status, response.headers, body
 
 
+def start_webhook(recorder, select_status):
+    class WebhookHandler(http.server.BaseHTTPRequestHandler):
+        def do_POST(self):
+            body, status = self.rfile.read(int(self.headers["Content-Length"])), 400
+            for event in parse_json_lines(body):
+                status = select_status(event)
+                recorder.record(
+                    "webhook",
+                    recorder.get_time(),
+                    event=event,
+                    status=status,
+                    idempotency_key=self.headers["Idempotency-Key"],
+                )
+            self.send_response_only(status)
+            self.end_headers()
+
+    server = http.server.ThreadingHTTPServer(("127.0.0.1", WEBHOOK_PORT), WebhookHandler)
+    server.socket.listen(128)
+    threading.Thread(target=server.serve_forever, daemon=True).start()
+
+
 class Probes:
     """The run_* methods loop during the faults. The probe_* methods run once, after them."""
 
@@ -69,7 +90,7 @@ class Probes:
         del self.agent.command[self.agent.command.index("--server"):]
 
     def start_clients(self):
-        self.start_webhook()
+        start_webhook(self.recorder, self.select_status)
         self.agent.start()
         calls = [
             (self.run_range_reader,),
@@ -82,27 +103,8 @@ class Probes:
         ]
         return [self.recorder.start_thread(*call) for call in calls]
 
-    def start_webhook(self):
-        recorder = self.recorder
-
-        class WebhookHandler(http.server.BaseHTTPRequestHandler):
-            def do_POST(self):
-                events = parse_json_lines(self.rfile.read(int(self.headers["Content-Length"])))
-                status = 500 if recorder.is_running and random.random() < 0.1 else 204
-                for event in events:
-                    recorder.record(
-                        "webhook",
-                        recorder.get_time(),
-                        event=event,
-                        status=status,
-                        idempotency_key=self.headers["Idempotency-Key"],
-                    )
-                self.send_response_only(status)
-                self.end_headers()
-
-        server = http.server.ThreadingHTTPServer(("127.0.0.1", WEBHOOK_PORT), WebhookHandler)
-        server.socket.listen(128)
-        threading.Thread(target=server.serve_forever, daemon=True).start()
+    def select_status(self, event):
+        return 500 if self.recorder.is_running and random.random() < 0.1 else 204
 
     def run_admin(self, truck, *arguments, timeout_s=100):
         return run_haul(
@@ -324,17 +326,7 @@ class Probes:
     def probe_exports(self, trucks):
         """Records the listing and the archive once no server has export or webhook work left."""
         start = self.get_time()
-
-        def is_export_idle():
-            return not any(
-                value
-                for server in self.cluster.servers
-                for key, value in server.get_metrics().items()
-                if key.startswith(("unexported_", "undelivered_")) or key.endswith("_failing")
-            )
-
-        wait_until(is_export_idle, 120, 1)
-        time.sleep(10)
+        self.cluster.wait_for_exports()
         objects = {
             str(path.relative_to(self.archive_directory)): compute_sha256(path.read_bytes())
             for truck in trucks
@@ -346,11 +338,7 @@ class Probes:
     def probe_rebuild(self, trucks):
         """Deletes every data directory, and records the first listing that succeeds."""
         start, previous_rows = self.get_time(), self.list_complete_uploads(trucks)
-        for server in self.cluster.servers:
-            server.stop(signal.SIGKILL)
-            shutil.rmtree(server.data_directory)
-        for server in self.cluster.servers:
-            server.start()
+        self.cluster.restart_on_empty_disks()
         rows = None
         while rows is None and self.get_time() < start + 90:
             rows = self.list_complete_uploads(trucks)

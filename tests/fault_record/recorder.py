@@ -13,12 +13,15 @@ import traceback
 from pathlib import Path
 
 from check_history import generate_content
-from harness import HAUL, MIB, parse_json_lines, run_haul
+from harness import EXIT_UNAVAILABLE, HAUL, MIB, parse_json_lines, run_haul
 from options import options
 
 TRUCKS = [f"truck-{index}" for index in range(1, 5)]
 AGENT_TRUCK = "agent-truck"
 SIZES = [0, 1, 5000, 5000, 70000, 70000, 300000, 300000] * 3 + [MIB + 1, MIB + 1, 5 * MIB]
+REPETITION_TIMEOUT_S = 180
+# The agent of --old-binary is upgraded at its first restart after this fraction of the run.
+AGENT_UPGRADE_FRACTION = 0.7
 
 
 class Recorder:
@@ -27,6 +30,8 @@ class Recorder:
         self.output = open(options.output / "history.jsonl", "w", buffering=1)
         self.origin, self.versions, self.streams = time.monotonic(), [], []
         self.is_running, self.errors = True, []
+        # By truck, the address of the server that its latest `send` named last.
+        self.entry_addresses = {}
 
     def get_time(self):
         return round(time.monotonic() - self.origin, 4)
@@ -35,6 +40,31 @@ class Recorder:
         entry = {"operation": operation, "start": start, "end": self.get_time(), **fields}
         with self.lock:
             self.output.write(json.dumps(entry) + "\n")
+        return entry
+
+    def record_command(self, operation, *arguments, **fields):
+        """Runs an operator's command at any server. `get` has a hash, and others JSON rows."""
+        server, start = random.choice(self.cluster.servers), self.get_time()
+        result = run_haul(*arguments, "--admin", server.admin, "--credentials",
+                          self.cluster.get_credentials("operator", "operator"), timeout_s=300)
+        if arguments[0] == "get":
+            fields["output_sha256"] = hashlib.sha256(result.stdout).hexdigest()
+        else:
+            fields["rows"] = parse_json_lines(result.stdout)
+        return self.record(operation, start, server=server.name, exit_code=result.returncode,
+                           stderr=result.stderr.decode()[-400:], **fields)
+
+    def repeat_command(self, operation, *arguments, **fields):
+        """Repeats record_command() while the answer is "unavailable"."""
+        start = self.get_time()
+        while True:
+            entry = self.record_command(operation, *arguments, **fields)
+            if entry["exit_code"] != EXIT_UNAVAILABLE:
+                return entry
+            if self.get_time() > start + REPETITION_TIMEOUT_S:
+                self.record("repeated_command", start, command=operation, stderr=entry["stderr"])
+                return entry
+            time.sleep(0.5)
 
     def run_admin(self, operation, truck, name, *arguments, server=None, role="operator", **fields):
         server, start = server or random.choice(self.cluster.servers), self.get_time()
@@ -49,6 +79,7 @@ class Recorder:
             *arguments,
             *([name] if name else []),
             timeout_s=100,
+            binary=self.cluster.binary,
         )
         if operation == "get":
             fields.update(
@@ -90,7 +121,9 @@ class Recorder:
         self.versions.append(version)
         return version
 
-    def send_version(self, version, is_stream=False, kill_delay_s=None, operation="send"):
+    def send_version(self, version, is_stream=False, kill_delay_s=None, operation="send",
+                     arguments=()):
+        binary = random.choice([options.old_binary or HAUL, self.cluster.binary])
         content = generate_content(version["seed"], version["size"])
         path = None if is_stream else self.cluster.write_source(version["name"], content)
         servers = random.sample(self.cluster.servers, len(self.cluster.servers))
@@ -100,8 +133,9 @@ class Recorder:
                 map(
                     str,
                     [
-                        HAUL,
+                        binary,
                         "send",
+                        *arguments,
                         *([path] if path else ["-", "--name", version["name"]]),
                         "--json",
                         *self.cluster.get_truck_options(version["truck"], servers),
@@ -127,10 +161,11 @@ class Recorder:
         timer = threading.Timer(kill_delay_s or 200, process.kill)
         timer.start()
         for line in process.stdout:
-            events += [
-                [self.get_time(), event["event"], event["committed_offset"], event.get("error")]
-                for event in parse_json_lines(line)
-            ]
+            for event in parse_json_lines(line):
+                events.append(
+                    [self.get_time(), event["event"], event["committed_offset"], event.get("error")]
+                )
+                self.entry_addresses[version["truck"]] = event.get("server")
         process.wait()
         timer.cancel()
         self.record(
@@ -138,6 +173,7 @@ class Recorder:
             start,
             **version,
             is_stream=is_stream,
+            is_old_release=binary != HAUL,
             events=events,
             is_killed=bool(kill_delay_s),
             exit_code=process.returncode,
@@ -226,6 +262,7 @@ class Recorder:
         agent = self.cluster.create_agent(
             'spool.settle_time = "300ms"\nrule = [{pattern = "*.log*", follow = true}]\n',
             AGENT_TRUCK,
+            binary=options.old_binary or HAUL,
         ).start()
         pending, log, drain_deadline = {}, None, None
         while self.is_running or log or (pending and time.monotonic() < drain_deadline):
@@ -263,11 +300,14 @@ class Recorder:
                 # A log that the agent has not seen yet would be saved under its rotated name.
                 if log and 100000 < log[0].tell() < log[2]["size"] - 100000 and len(pending) < 3:
                     is_reload = random.random() < 0.5
-                    self.record("fault", self.get_time(), kind="agent", is_reload=is_reload)
+                    self.record("fault", self.get_time(), kind="agent", is_reload=is_reload,
+                                is_old_release=agent.command[0] != HAUL)
                     if is_reload:
                         agent.handle.send_signal(signal.SIGHUP)
                     else:
                         agent.stop(signal.SIGKILL)
+                        if self.get_time() > AGENT_UPGRADE_FRACTION * options.duration:
+                            agent.command[0] = HAUL
                         agent.start()
         for start, version in pending.values():
             self.record("agent_send", start, **version, exit_code=None)
