@@ -4,6 +4,7 @@ import math
 from check_probes import EXIT_FAILURE, EXIT_NOT_FOUND, EXIT_UNAVAILABLE, ProbeChecker
 
 MAX_AGE_S = 6
+DISK_FAULTS = ("full_disk", "read_only", "write_error", "freeze")
 
 
 def is_expiring(name):
@@ -148,6 +149,10 @@ class PolicyChecker(ProbeChecker):
             key = row["upload_id"], row["truck"], row["name"], row["completion_sequence"]
             if key in earlier_keys:
                 yield "cursor", f"the cursor repeats a completion: {key}"
+        # A version with `one copy` is not yet shown as complete, so only a later call prints it.
+        if any(fault["start"] < entry["end"] and entry["start"] < fault["end"]
+               for fault in self.entries["fault"] if fault["kind"] in DISK_FAULTS):
+            return
         printed = {(row["truck"], row["name"], row["sha256"])
                    for row in earlier_rows + entry["rows"]}
         for (truck, name), history in self.names.items():
