@@ -16,6 +16,8 @@ ACCESS_KEY_ID, SECRET_ACCESS_KEY = "haul-test", "haul-test-secret"
 S3_ERRORS = (botocore.exceptions.BotoCoreError, botocore.exceptions.ClientError)
 LARGE_TRUCK, SLOW_LINK_ADDRESS = "large-truck", "127.0.0.9"
 MOVE_INTERVAL_S, PROCEDURE_TIMEOUT_S = 25, 240
+# A verification needs every member, so continuous faults prevent its end.
+VERIFICATION_FAULT_DURATION_S = 40
 
 
 class DirectoryArchive:
@@ -132,10 +134,11 @@ def run_archive_moves(recorder, injector):
         deadline = recorder.get_time() + PROCEDURE_TIMEOUT_S
         exit_code = recorder.repeat_command("archive_switch", "archive", "move")["exit_code"]
         is_verified = False
-        while exit_code == 0 and not is_verified and recorder.get_time() < deadline:
-            archive.copy_missing_objects(source_index)
-            entry = recorder.record_command("move_verification", "archive", "verify", "--json")
-            is_verified = entry["exit_code"] == 0
+        with injector.suspend_faults_after(VERIFICATION_FAULT_DURATION_S):
+            while exit_code == 0 and not is_verified and recorder.get_time() < deadline:
+                archive.copy_missing_objects(source_index)
+                entry = recorder.record_command("move_verification", "archive", "verify", "--json")
+                is_verified = entry["exit_code"] == 0
         if is_verified:
             archive.delete_location(source_index)
         recorder.record("archive_move", start, is_verified=is_verified)
@@ -148,6 +151,12 @@ def run_verifications(recorder):
     while recorder.is_running:
         time.sleep(5)
         recorder.record_command("verification", "archive", "verify", "--json", lost_keys=[])
+
+
+def finish_upgrade_verification(recorder, injector):
+    """No record moves into a segment until a verification has passed."""
+    with injector.suspend_faults_after(VERIFICATION_FAULT_DURATION_S):
+        recorder.repeat_command("verification", "archive", "verify", "--json", lost_keys=[])
 
 
 def probe_verification(recorder, key):

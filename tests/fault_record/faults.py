@@ -1,4 +1,5 @@
 """The faults of record_history.py."""
+import contextlib
 import fcntl
 import json
 import os
@@ -38,7 +39,8 @@ class FaultInjector:
     def __init__(self, recorder):
         self.recorder, self.cluster = recorder, recorder.cluster
         self.random, self.drained_server = random.Random(options.seed), None
-        self.busy_servers, self.lock, self.repair_lock = set(), threading.Lock(), threading.Lock()
+        self.busy_servers, self.lock = set(), threading.Lock()
+        self.suspension_lock = threading.Lock()
 
     def remount_disk(self, server):
         run_command("umount", server.disk_directory)
@@ -278,6 +280,22 @@ class FaultInjector:
         with self.lock:
             self.busy_servers -= servers
 
+    @contextlib.contextmanager
+    def suspend_faults_after(self, delay_s):
+        """Starts no fault from `delay_s` after the block's start until its end."""
+        end_event = threading.Event()
+
+        def suspend_faults():
+            if not end_event.wait(delay_s):
+                with self.suspension_lock:
+                    end_event.wait()
+
+        self.recorder.start_thread(suspend_faults)
+        try:
+            yield
+        finally:
+            end_event.set()
+
     def restart_with_config(self, server, config):
         require_condition(lambda: self.reserve_servers({server}), 120, f"server={server.name}")
         start = self.recorder.get_time()
@@ -417,7 +435,7 @@ class FaultInjector:
             kind, server = self.random.choice(kinds), self.random.choice(self.cluster.servers)
             is_destructive = kind in ("wipe", "wipe_entry", "restore")
             # Further faults would keep restarting the repair that a destructive one waits for.
-            with self.repair_lock:
+            with self.suspension_lock:
                 if is_destructive and not self.wait_for_repair(60):
                     continue
             server = self.select_entry_server() if kind.endswith("_entry") else server

@@ -23,8 +23,8 @@ class PolicyClients:
         self.files, self.held_cases = [], []
 
     def start_clients(self):
-        functions = [self.run_cases, self.run_cases, self.run_rule_changes, self.run_sender,
-                     self.run_reader, self.run_cursor_reader]
+        functions = [self.run_cases, self.run_cases, self.run_cases, self.run_rule_changes,
+                     self.run_sender, self.run_reader, self.run_cursor_reader]
         return [self.recorder.start_thread(function) for function in functions]
 
     def send_file(self, truck, name):

@@ -184,6 +184,8 @@ def run_scenario(directory):
             (archives.record_feature_metrics, recorder, list_feature_metrics()),
             *[(archives.run_archive_moves, recorder, injector)] * options.archive_moves,
             *[(archives.run_verifications, recorder)] * bool(has_intact_archive),
+            *[(archives.finish_upgrade_verification, recorder, injector)]
+            * bool(has_intact_archive and options.old_binary),
             *[(run_overload, recorder, 0.8 * options.duration)] * options.overload,
         ]
     ]

@@ -1,0 +1,1 @@
+# The record of 0.3 against its promises
