@@ -278,15 +278,14 @@ TEST_F(StoredIdTest, AnOldAgentGetsNoHashStateWithASeal) {
   EXPECT_TRUE(is_content(cluster_.read_file(third_, empty), empty));
 }
 
-TEST_F(StoredIdTest, AnOldAgentKeepsAnIdWhoseSealItMustCompare) {
+TEST_F(StoredIdTest, AnOldAgentKeepsTheIdOfASavedFile) {
   staging_ = upload::StagingSupport::kUnknown;
   ASSERT_TRUE(cluster_.upload_file(first_, file_, old_attempt_).is_completed);
   const WriterLog log = resume_file(first_, file_, old_attempt_);
   ASSERT_TRUE(log.is_completed);
   EXPECT_FALSE(log.opened.value().resume_state);
 
-  TestFile empty = make_test_file("empty", 0);
-  empty.key.upload_id = upload::derive_upload_id(empty.seal);
+  const TestFile empty = make_test_file("empty", 0);
   ASSERT_TRUE(cluster_.upload_file(first_, empty, old_attempt_).is_completed);
   EXPECT_TRUE(resume_file(first_, empty, old_attempt_).is_completed);
 }

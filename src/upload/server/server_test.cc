@@ -101,6 +101,21 @@ TEST_F(ServerTest, EndsASessionThatBreaksTheProtocolAndClosesItsWriters) {
   EXPECT_EQ(servers_[0].ingest->get_writer_count(), 0U);
 }
 
+TEST_F(ServerTest, TheIdOfAnOldAgentIsStoredUntilItHasACommit) {
+  start_one_path();
+  std::vector opens{make_open(1), make_open(2), make_open(3), make_open(4)};
+  opens[1].known_committed_offset = 1;
+  opens[2].should_reserve = true;
+  opens[3].staging = StagingSupport::kAccepted;
+  std::vector<ingest::IdOrigin> origins;
+  for (const Open& open : opens) {
+    ASSERT_EQ(send_messages({open}), "");
+    origins.push_back(servers_[0].ingest->open_requests.back().id_origin);
+  }
+  using enum ingest::IdOrigin;
+  EXPECT_THAT(origins, testing::ElementsAre(kStored, kOwn, kOwn, kOwn));
+}
+
 TEST_F(ServerTest, DefersBulkRangesUntilTheTimerOrAnyOtherMessage) {
   start_one_path();
   send_messages({make_open(1, 1'000'000)});

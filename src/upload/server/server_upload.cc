@@ -14,6 +14,11 @@ auto make_append_sink(ServerUpload::Requests& requests) {
 // Only an agent stores ids, and it checks the order until it has accepted an Opened.
 ingest::IdOrigin find_id_origin(const Open& open) {
   if (open.sends_unchecked_data) return ingest::IdOrigin::kNew;
+  // An agent of 0.2.1 may have accepted, and forgotten, the Seal of an empty version.
+  if (open.staging == StagingSupport::kUnknown && !open.should_reserve &&
+      open.known_committed_offset == 0) {
+    return ingest::IdOrigin::kStored;
+  }
   return open.checks_order && !open.has_own_id ? ingest::IdOrigin::kStored : ingest::IdOrigin::kOwn;
 }
 

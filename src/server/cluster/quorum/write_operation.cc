@@ -248,10 +248,12 @@ void WriteOperation::try_open() {
   const std::uint64_t size = required_size > 0 ? commit->held_size : 0;
   const std::optional<Sha256State> resume_state = size > 0 ? commit->hash_state : Sha256State{};
   // With a hash state, an agent of 0.2.1 accepts the Opened before it knows its own Seal, and
-  // forgets the stored one at its next Open, which needs no proof. See models/stored_id.m.
+  // forgets the stored one at its next Open, which needs no proof after a commit. An empty file has
+  // none. See models/stored_id.m.
   const std::optional<upload::Seal> seal = quorum_.get_highest(&WriteStatus::seal);
   if (stream_.opening.id_origin == ingest::IdOrigin::kStored &&
       staging_support_ == upload::StagingSupport::kUnknown && resume_state && seal &&
+      (seal->size > 0 || stream_.opening.expected_size > 0) &&
       upload::derive_upload_id(*seal) != stream_.opening.key.upload_id) {
     return request_new_id("it has a Seal that an agent of 0.2.1 might not compare");
   }
