@@ -14,7 +14,7 @@
 namespace haul::cli {
 namespace {
 
-struct Arguments {
+struct AdminArguments {
   std::optional<std::string> truck;
   std::optional<std::string> sha256;
   std::optional<std::string> upload_id;
@@ -38,8 +38,8 @@ struct Arguments {
   bool is_json = false;
 };
 
-Expected<catalog::VersionFilter> make_filter(const Arguments& arguments, const std::string& truck,
-                                             const std::string& name) {
+Expected<catalog::VersionFilter> make_filter(const AdminArguments& arguments,
+                                             const std::string& truck, const std::string& name) {
   catalog::VersionFilter filter{.truck = truck, .name = name};
   HAUL_TRY(parse_option("--sha256", arguments.sha256, parse_sha256, filter.sha256));
   HAUL_TRY(
@@ -47,7 +47,7 @@ Expected<catalog::VersionFilter> make_filter(const Arguments& arguments, const s
   return filter;
 }
 
-Expected<> run_bulk_get(admin::Client& client, const Arguments& arguments) {
+Expected<> run_bulk_get(admin::Client& client, const AdminArguments& arguments) {
   if (arguments.sha256 || arguments.upload_id || arguments.should_follow)
     return make_error(ErrorCause::kInvalidArgument,
                       "--output-dir excludes --sha256, --upload-id and --follow");
@@ -72,7 +72,7 @@ Expected<> run_bulk_get(admin::Client& client, const Arguments& arguments) {
   return admin::download_versions(client, download, write_output);
 }
 
-Expected<> run_get(admin::Client& client, const Arguments& arguments) {
+Expected<> run_get(admin::Client& client, const AdminArguments& arguments) {
   if (arguments.output_directory) return run_bulk_get(client, arguments);
   if (arguments.trucks.size() != 1 || arguments.operands.size() != 1 || arguments.since ||
       arguments.until || !arguments.name_prefix.empty() || !arguments.selectors.empty()) {
@@ -94,7 +94,7 @@ Expected<> run_get(admin::Client& client, const Arguments& arguments) {
   return result;
 }
 
-Expected<> run_remove(admin::Client& client, const Arguments& arguments) {
+Expected<> run_remove(admin::Client& client, const AdminArguments& arguments) {
   if (!arguments.sha256 && !arguments.upload_id) {
     return make_error(ErrorCause::kInvalidArgument, "remove needs --sha256 or --upload-id");
   }
@@ -108,7 +108,7 @@ Expected<> run_remove(admin::Client& client, const Arguments& arguments) {
   return {};
 }
 
-Expected<> run_list(admin::Client& client, const Arguments& arguments) {
+Expected<> run_list(admin::Client& client, const AdminArguments& arguments) {
   admin::ListRequest request{
       .query = {.truck = arguments.truck, .name_prefix = arguments.name_prefix}};
   HAUL_TRY(parse_option("--since", arguments.since, admin::parse_time, request.since));
@@ -139,12 +139,12 @@ Expected<> run_list(admin::Client& client, const Arguments& arguments) {
   return admin::write_upload_list(client, request, arguments.is_json, write_output);
 }
 
-Expected<> run_status(admin::Client& client, const Arguments& arguments) {
+Expected<> run_status(admin::Client& client, const AdminArguments& arguments) {
   return admin::write_status(client, arguments.is_json, write_output);
 }
 
-void add_commands(Command& root) {
-  const auto arguments = std::make_shared<Arguments>();
+void add_admin_commands(Command& root) {
+  const auto arguments = std::make_shared<AdminArguments>();
   const auto add_action = [&](const std::string& name, const std::string& description,
                               const std::string& options, decltype(&run_get) run) {
     Command command = root.add_subcommand(
@@ -228,7 +228,7 @@ void add_commands(Command& root) {
       .add_option("--json", &arguments->is_json, "Print one JSON object");
 }
 
-const CommandRegistration kRegistration(add_commands);
+const CommandRegistration kAdminRegistration(add_admin_commands);
 
 }  // namespace
 }  // namespace haul::cli

@@ -256,7 +256,7 @@ void add_submission_commands(Command& parent) {
   }
 }
 
-void add_commands(Command& root) {
+void add_agent_commands(Command& root) {
   const auto arguments = std::make_shared<AgentArguments>();
   agent::SettingsSource& source = arguments->source;
   Command command = root.add_subcommand(
@@ -300,7 +300,7 @@ void add_commands(Command& root) {
   add_config_check(root, "agent", "agent", agent::check_settings_file);
 }
 
-const CommandRegistration kRegistration(add_commands);
+const CommandRegistration kAgentRegistration(add_agent_commands);
 
 }  // namespace
 }  // namespace haul::cli

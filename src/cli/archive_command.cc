@@ -24,7 +24,7 @@ constexpr Duration kMinPollInterval = 100ms;
 constexpr Duration kMaxPollInterval = 2s;
 constexpr Duration kProgressInterval = 5s;
 
-struct Arguments {
+struct ArchiveArguments {
   bool accepts_loss = false;
   bool resumes = false;
   bool is_json = false;
@@ -93,7 +93,7 @@ Expected<std::string> wait_for_round(Client& client) {
   }
 }
 
-Expected<> report_round(const Json& status, const Arguments& arguments) {
+Expected<> report_round(const Json& status, const ArchiveArguments& arguments) {
   if (status.at("generation") == 0 && status.at("round") == 0) {
     return make_error(ErrorCause::kInvalidArgument, "--resume: no verification has been started");
   }
@@ -122,7 +122,7 @@ Expected<> report_round(const Json& status, const Arguments& arguments) {
                     "command, or add --accept-loss");
 }
 
-Expected<> run_verify(Client& client, const Arguments& arguments) {
+Expected<> run_verify(Client& client, const ArchiveArguments& arguments) {
   if (!arguments.resumes) {
     HAUL_TRY(send_change(client, admin::kArchiveVerificationPath,
                          {{"accept_loss", arguments.accepts_loss ? "true" : "false"}}));
@@ -131,7 +131,7 @@ Expected<> run_verify(Client& client, const Arguments& arguments) {
                            [&](const Json& status) { return report_round(status, arguments); });
 }
 
-void add_commands(Command& root) {
+void add_archive_commands(Command& root) {
   const std::string options = "--admin 10.0.0.1:7443 --credentials operator";
   Command archive = root.add_subcommand("archive", "Move or verify the archive of exported uploads",
                                         "haul archive verify " + options);
@@ -140,7 +140,7 @@ void add_commands(Command& root) {
       "haul archive move " + options);
   set_admin_action(move, run_move);
 
-  const auto arguments = std::make_shared<Arguments>();
+  const auto arguments = std::make_shared<ArchiveArguments>();
   Command verify = archive.add_subcommand(
       "verify", "Check every exported object; exits with 0 only if all are there and intact",
       "haul archive verify " + options);
@@ -152,7 +152,7 @@ void add_commands(Command& root) {
   set_admin_action(verify, [arguments](Client& client) { return run_verify(client, *arguments); });
 }
 
-const CommandRegistration kRegistration(add_commands);
+const CommandRegistration kArchiveRegistration(add_archive_commands);
 
 }  // namespace
 }  // namespace haul::cli

@@ -29,7 +29,7 @@ Expected<> check_history_file(const std::string& path) {
   return make_error(ErrorCause::kFailed, "{} has {} violations", path, result.violations.size());
 }
 
-const CommandRegistration kRegistration([](Command& root) {
+const CommandRegistration kCheckHistoryRegistration([](Command& root) {
   auto path = std::make_shared<std::string>();
   Command command = root.add_subcommand(
       "check-history", "Check recorded uploads, gets, lists and removes against the guarantees",

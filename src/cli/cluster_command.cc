@@ -219,7 +219,7 @@ void add_remove_command(Command& parent) {
   command.set_action([options] { return remove_server(*options); });
 }
 
-const CommandRegistration kRegistration([](Command& root) {
+const CommandRegistration kClusterRegistration([](Command& root) {
   Command parent =
       root.add_subcommand("cluster", "Run a local cluster, or change a cluster's servers",
                           "haul cluster up --servers 3 --dir /tmp/haul-cluster");

@@ -13,13 +13,13 @@ namespace {
 
 constexpr std::size_t kMaxTokenFileSize = 1024;
 
-struct Arguments {
+struct ConsoleArguments {
   std::optional<SocketAddress> address;
   std::optional<std::string> user_header;
   std::optional<std::string> token_path;
 };
 
-Expected<console::AccessPolicy> read_policy(const Arguments& arguments) {
+Expected<console::AccessPolicy> read_policy(const ConsoleArguments& arguments) {
   const Expected<std::string> text =
       arguments.token_path ? read_file(*arguments.token_path, kMaxTokenFileSize) : "";
   if (!text) return make_error(ErrorCause::kInvalidArgument, "{}", text.error().message);
@@ -31,7 +31,7 @@ Expected<console::AccessPolicy> read_policy(const Arguments& arguments) {
   return policy;
 }
 
-Expected<> run_console(const Arguments& arguments, const admin::Client& client) {
+Expected<> run_console(const ConsoleArguments& arguments, const admin::Client& client) {
   const Expected<console::AccessPolicy> policy = read_policy(arguments);
   HAUL_TRY(policy);
   runtime::EventLoop loop;
@@ -45,8 +45,8 @@ Expected<> run_console(const Arguments& arguments, const admin::Client& client) 
   return {};
 }
 
-void add_commands(Command& root) {
-  const auto arguments = std::make_shared<Arguments>();
+void add_console_commands(Command& root) {
+  const auto arguments = std::make_shared<ConsoleArguments>();
   Command command =
       root.add_subcommand("console", "Serve the fleet's web page, and print its URL",
                           "haul console --admin 127.0.0.1:7401 --credentials operator");
@@ -66,7 +66,7 @@ void add_commands(Command& root) {
       .set_value_name("FILE");
 }
 
-const CommandRegistration kRegistration(add_commands);
+const CommandRegistration kConsoleRegistration(add_console_commands);
 
 }  // namespace
 }  // namespace haul::cli

@@ -12,7 +12,7 @@
 namespace haul::cli {
 namespace {
 
-struct Arguments {
+struct CredentialsArguments {
   std::string directory;
   std::string previous_directory;
   std::string role;
@@ -29,7 +29,7 @@ std::string describe_certificate(const tls::Identity& identity) {
                      identity.serial, tls::format_unix_time(identity.not_after));
 }
 
-Expected<> run_init(const Arguments& arguments) {
+Expected<> run_init(const CredentialsArguments& arguments) {
   HAUL_TRY(arguments.previous_directory.empty()
                ? tls::initialize_authority(arguments.directory, arguments.authority_day_count)
                : tls::initialize_successor(arguments.directory, arguments.previous_directory,
@@ -38,14 +38,15 @@ Expected<> run_init(const Arguments& arguments) {
   return {};
 }
 
-Expected<> print_issued(const Arguments& arguments, const Expected<tls::Identity>& identity) {
+Expected<> print_issued(const CredentialsArguments& arguments,
+                        const Expected<tls::Identity>& identity) {
   HAUL_TRY(identity);
   fmt::print("issued {} to {}\n", describe_certificate(*identity), arguments.output_directory);
   return {};
 }
 
 template <decltype(&tls::issue_credentials) WriteCredentials>
-Expected<> run_issue(const Arguments& arguments) {
+Expected<> run_issue(const CredentialsArguments& arguments) {
   const auto role = tls::parse_role(arguments.role);
   HAUL_TRY(role);
   return print_issued(
@@ -53,7 +54,7 @@ Expected<> run_issue(const Arguments& arguments) {
                                   arguments.output_directory, arguments.certificate_day_count));
 }
 
-Expected<> run_sign(const Arguments& arguments) {
+Expected<> run_sign(const CredentialsArguments& arguments) {
   const auto role = tls::parse_role(arguments.role);
   HAUL_TRY(role);
   return print_issued(
@@ -62,7 +63,7 @@ Expected<> run_sign(const Arguments& arguments) {
                         arguments.output_directory, arguments.certificate_day_count));
 }
 
-Expected<> run_list(const Arguments& arguments) {
+Expected<> run_list(const CredentialsArguments& arguments) {
   const auto certificates = tls::list_certificates(arguments.directory);
   HAUL_TRY(certificates);
   const tls::UnixTime now = tls::read_system_clock().seconds;
@@ -78,7 +79,7 @@ Expected<> run_list(const Arguments& arguments) {
   return {};
 }
 
-Expected<> run_retire(const Arguments& arguments) {
+Expected<> run_retire(const CredentialsArguments& arguments) {
   HAUL_TRY(tls::retire_previous_authorities(arguments.directory));
   fmt::print("copy {}/ca.pem to the credentials directory of each host, then send it SIGHUP\n",
              arguments.directory);
@@ -86,8 +87,8 @@ Expected<> run_retire(const Arguments& arguments) {
 }
 
 // The CA directory may lack the certificate, so only the server's list rules out a mistyped number.
-Expected<tls::PresentedCertificate> fetch_unsigned_revocation(admin::Client& client,
-                                                              const Arguments& arguments) {
+Expected<tls::PresentedCertificate> fetch_unsigned_revocation(
+    admin::Client& client, const CredentialsArguments& arguments) {
   const std::string serial = absl::AsciiStrToUpper(arguments.serial);
   HAUL_TRY(admin::Client::read_json(
       client.send_request("GET", admin::kStatusPath, {}),
@@ -103,8 +104,8 @@ Expected<tls::PresentedCertificate> fetch_unsigned_revocation(admin::Client& cli
 }
 
 // The result is empty if no server remembers the truck.
-Expected<tls::PresentedCertificate> fetch_presented_certificate(admin::Client& client,
-                                                                const Arguments& arguments) {
+Expected<tls::PresentedCertificate> fetch_presented_certificate(
+    admin::Client& client, const CredentialsArguments& arguments) {
   if (arguments.name.empty()) return fetch_unsigned_revocation(client, arguments);
   if (!arguments.serial.empty()) {
     return make_error(ErrorCause::kInvalidArgument, "--admin needs either --name or --serial");
@@ -115,7 +116,7 @@ Expected<tls::PresentedCertificate> fetch_presented_certificate(admin::Client& c
   return (*certificates)[arguments.name];
 }
 
-Expected<> run_revoke(admin::Client* client, const Arguments& arguments) {
+Expected<> run_revoke(admin::Client* client, const CredentialsArguments& arguments) {
   if (arguments.name.empty() && arguments.serial.empty()) {
     return make_error(ErrorCause::kInvalidArgument, "credentials revoke needs --name or --serial");
   }
@@ -146,12 +147,13 @@ Expected<> run_revoke(admin::Client* client, const Arguments& arguments) {
   return {};
 }
 
-void add_commands(Command& root) {
-  const auto arguments = std::make_shared<Arguments>();
+void add_credentials_commands(Command& root) {
+  const auto arguments = std::make_shared<CredentialsArguments>();
   Command group = root.add_subcommand("credentials", "Manage the fleet's certificate authority",
                                       "haul credentials init --dir ca");
   const auto add_action = [&](const std::string& name, const std::string& description,
-                              const std::string& options, Expected<> (*run)(const Arguments&)) {
+                              const std::string& options,
+                              Expected<> (*run)(const CredentialsArguments&)) {
     Command command = group.add_subcommand(
         name, description, fmt::format("haul credentials {} --dir ca{}", name, options));
     command.add_option("--dir", &arguments->directory, "The CA directory")
@@ -205,7 +207,7 @@ void add_commands(Command& root) {
   add_action("retire", "End a rotation: stop trusting the previous authorities", "", run_retire);
 }
 
-const CommandRegistration kRegistration(add_commands);
+const CommandRegistration kCredentialsRegistration(add_credentials_commands);
 
 }  // namespace
 }  // namespace haul::cli

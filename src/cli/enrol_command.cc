@@ -7,7 +7,7 @@
 namespace haul::cli {
 namespace {
 
-void add_commands(Command& root) {
+void add_enrol_commands(Command& root) {
   const auto directory = std::make_shared<std::string>();
   const auto name = std::make_shared<std::string>();
   Command command = root.add_subcommand(
@@ -24,7 +24,7 @@ void add_commands(Command& root) {
   });
 }
 
-const CommandRegistration kRegistration(add_commands);
+const CommandRegistration kEnrolRegistration(add_enrol_commands);
 
 }  // namespace
 }  // namespace haul::cli

@@ -11,7 +11,7 @@ namespace {
 // "6m" is six minutes, which would erase nearly everything if months were meant.
 constexpr Duration kMinAge = 24h;
 
-struct Arguments {
+struct EraseArguments {
   admin::ErasureRequest request;
   std::optional<std::string> name_prefix;
   std::optional<std::string> before;
@@ -19,7 +19,7 @@ struct Arguments {
   bool is_confirmed = false;
 };
 
-Expected<> check_arguments(const Arguments& arguments) {
+Expected<> check_arguments(const EraseArguments& arguments) {
   const auto refuse = [](std::string_view cause) {
     return make_error(ErrorCause::kInvalidArgument, "{}", cause);
   };
@@ -44,7 +44,7 @@ Expected<> check_arguments(const Arguments& arguments) {
   return {};
 }
 
-Expected<> run_erase(const Arguments& arguments, admin::Client& client) {
+Expected<> run_erase(const EraseArguments& arguments, admin::Client& client) {
   HAUL_TRY(check_arguments(arguments));
   admin::ErasureRequest request = arguments.request;
   request.name_prefix = arguments.name_prefix.value_or("");
@@ -66,8 +66,8 @@ Expected<> run_erase(const Arguments& arguments, admin::Client& client) {
   return admin::erase_versions(client, request, write_output);
 }
 
-void add_commands(Command& root) {
-  const auto arguments = std::make_shared<Arguments>();
+void add_erase_commands(Command& root) {
+  const auto arguments = std::make_shared<EraseArguments>();
   Command command = root.add_subcommand(
       "erase", "Remove every file of a truck, a name prefix or an age, also from the archive",
       "haul erase --admin 127.0.0.1:7401 --credentials operator --truck truck-17 --dry-run");
@@ -90,7 +90,7 @@ void add_commands(Command& root) {
   command.add_option("--json", &arguments->request.is_json, "Print one JSON object per line");
 }
 
-const CommandRegistration kRegistration(add_commands);
+const CommandRegistration kEraseRegistration(add_erase_commands);
 
 }  // namespace
 }  // namespace haul::cli

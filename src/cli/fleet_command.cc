@@ -26,7 +26,7 @@ using admin::Json;
 constexpr std::size_t kCertificateBatchSize = 60 * kKibibyte;
 constexpr std::size_t kMaxCheckedTruckCount = 100;
 
-struct Arguments {
+struct FleetArguments {
   std::optional<std::string> truck;
   std::vector<std::string> trucks;
   std::vector<std::string> selectors;
@@ -75,7 +75,7 @@ Expected<> warn_about_unknown_trucks(Client& client, const std::vector<std::stri
   return {};
 }
 
-Expected<> run_request(Client& client, const Arguments& arguments) {
+Expected<> run_request(Client& client, const FleetArguments& arguments) {
   Expected<std::vector<std::string>> trucks = arguments.trucks;
   if (trucks->empty() == arguments.selectors.empty())
     return make_error(ErrorCause::kInvalidArgument, "request needs either --truck or --selector");
@@ -97,32 +97,33 @@ Expected<> run_request(Client& client, const Arguments& arguments) {
       {arguments.is_json, write_output, trucks->size() > 1 || !arguments.selectors.empty()});
 }
 
-Expected<> run_label(Client& client, const Arguments& arguments) {
+Expected<> run_label(Client& client, const FleetArguments& arguments) {
   HAUL_TRY(warn_about_unknown_trucks(client, arguments.trucks));
   return admin::change_labels(client, arguments.trucks, arguments.operands, write_output);
 }
 
-Expected<> run_groups(Client& client, const Arguments& arguments) {
+Expected<> run_groups(Client& client, const FleetArguments& arguments) {
   return admin::write_groups(client, arguments.is_json, write_output);
 }
 
-Expected<> run_requests(Client& client, const Arguments& arguments) {
+Expected<> run_requests(Client& client, const FleetArguments& arguments) {
   return admin::write_request_list(client, arguments.make_parameters(),
                                    {arguments.is_json, write_output});
 }
 
-Expected<> run_cancel(Client& client, const Arguments& arguments) {
+Expected<> run_cancel(Client& client, const FleetArguments& arguments) {
   return admin::cancel_request(client, arguments.make_parameters(),
                                {arguments.is_json, write_output});
 }
 
-Expected<bool> selects_group(const Arguments& arguments) {
+Expected<bool> selects_group(const FleetArguments& arguments) {
   const bool has_group = !arguments.selectors.empty() || arguments.percent || arguments.is_rollout;
   if (!has_group || !arguments.truck) return has_group;
   return make_error(ErrorCause::kInvalidArgument, "--truck excludes a selector and a rollout");
 }
 
-Expected<> configure_group(Client& client, const Arguments& arguments, const std::string& text) {
+Expected<> configure_group(Client& client, const FleetArguments& arguments,
+                           const std::string& text) {
   admin::QueryParameters parameters;
   if (arguments.percent) parameters.emplace("percent", std::to_string(*arguments.percent));
   if (!arguments.selectors.empty()) parameters.emplace("selector", arguments.join_selectors());
@@ -137,7 +138,7 @@ Expected<> configure_group(Client& client, const Arguments& arguments, const std
       "applied them\n");
 }
 
-Expected<> run_configure(Client& client, const Arguments& arguments) {
+Expected<> run_configure(Client& client, const FleetArguments& arguments) {
   const auto text = read_file(arguments.configuration_path, upload::kMaxConfigurationSize);
   if (!text) return make_error(ErrorCause::kInvalidArgument, "{}", text.error().message);
   // The server checks it too, but cannot name the file.
@@ -155,7 +156,7 @@ Expected<> run_configure(Client& client, const Arguments& arguments) {
   });
 }
 
-Expected<> run_configuration(Client& client, const Arguments& arguments) {
+Expected<> run_configuration(Client& client, const FleetArguments& arguments) {
   const Expected<bool> is_group = selects_group(arguments);
   HAUL_TRY(is_group);
   if (*is_group)
@@ -194,7 +195,7 @@ Expected<std::size_t> deliver_certificates(Client& client,
       .map([&](std::size_t second_count) { return *first_count + second_count; });
 }
 
-Expected<> run_renew(Client& client, const Arguments& arguments) {
+Expected<> run_renew(Client& client, const FleetArguments& arguments) {
   if (arguments.truck) HAUL_TRY(tls::validate_name(*arguments.truck));
   const auto certificates = admin::fetch_presented_certificates(client, arguments.truck);
   HAUL_TRY(certificates);
@@ -220,7 +221,7 @@ Expected<> run_renew(Client& client, const Arguments& arguments) {
       result->skipped_trucks.size());
 }
 
-Expected<> run_fleet_status(Client& client, const Arguments& arguments) {
+Expected<> run_fleet_status(Client& client, const FleetArguments& arguments) {
   const Expected<upload::Labels> selector = arguments.selectors.empty()
                                                 ? upload::Labels()
                                                 : admin::parse_selector(arguments.join_selectors());
@@ -229,8 +230,8 @@ Expected<> run_fleet_status(Client& client, const Arguments& arguments) {
                                    arguments.is_json, write_output);
 }
 
-void add_commands(Command& root) {
-  const auto arguments = std::make_shared<Arguments>();
+void add_fleet_commands(Command& root) {
+  const auto arguments = std::make_shared<FleetArguments>();
   const auto make_example = [](const std::string& command, const std::string& options) {
     return fmt::format("haul {} --admin 127.0.0.1:7401 --credentials operator{}", command, options);
   };
@@ -336,7 +337,7 @@ void add_commands(Command& root) {
   }
 }
 
-const CommandRegistration kRegistration(add_commands);
+const CommandRegistration kFleetRegistration(add_fleet_commands);
 
 }  // namespace
 }  // namespace haul::cli

@@ -16,7 +16,7 @@ using admin::Json;
 
 constexpr std::size_t kConnectionCount = 32;
 
-struct Arguments {
+struct HoldArguments {
   std::optional<std::string> case_id;
   std::vector<std::string> trucks;
   std::optional<std::string> name_prefix;
@@ -53,7 +53,7 @@ std::string describe_addition(const std::string& truck, const Json& result) {
 }
 
 // One truck's failure does not leave the others unprotected.
-Expected<> add_holds(Client& client, const Arguments& arguments) {
+Expected<> add_holds(Client& client, const HoldArguments& arguments) {
   std::vector<admin::QueryParameters> requests;
   for (const std::string& truck : arguments.trucks) {
     requests.push_back(arguments.make_parameters());
@@ -87,7 +87,7 @@ Expected<> add_holds(Client& client, const Arguments& arguments) {
   return outcome;
 }
 
-Expected<> list_holds(Client& client, const Arguments& arguments) {
+Expected<> list_holds(Client& client, const HoldArguments& arguments) {
   return Client::read_json(
       client.send_request("GET", admin::kHoldsPath, arguments.make_parameters()),
       [&](const Json& response) {
@@ -106,7 +106,7 @@ Expected<> list_holds(Client& client, const Arguments& arguments) {
       });
 }
 
-Expected<> release_holds(Client& client, const Arguments& arguments) {
+Expected<> release_holds(Client& client, const HoldArguments& arguments) {
   return Client::read_json(
       client.send_request("DELETE", admin::kHoldsPath, arguments.make_parameters()),
       [](const Json& response) {
@@ -114,10 +114,10 @@ Expected<> release_holds(Client& client, const Arguments& arguments) {
       });
 }
 
-void add_commands(Command& root) {
+void add_hold_commands(Command& root) {
   const std::string options = "--admin 10.0.0.1:7443 --credentials operator";
   const std::string example = "haul hold add " + options + " --case 2027-014 --truck truck-17";
-  const auto arguments = std::make_shared<Arguments>();
+  const auto arguments = std::make_shared<HoldArguments>();
   Command hold =
       root.add_subcommand("hold", "Protect files from remove, erase and retention", example);
 
@@ -152,7 +152,7 @@ void add_commands(Command& root) {
   release.add_option("--case", &arguments->case_id, "The case").require().set_value_name("ID");
 }
 
-const CommandRegistration kRegistration(add_commands);
+const CommandRegistration kHoldRegistration(add_hold_commands);
 
 }  // namespace
 }  // namespace haul::cli

@@ -284,7 +284,7 @@ void add_load_command(Command& root) {
   command.set_action([arguments] { return run_load(*arguments); });
 }
 
-const CommandRegistration kRegistration(add_load_command);
+const CommandRegistration kLoadRegistration(add_load_command);
 
 }  // namespace
 }  // namespace haul::cli

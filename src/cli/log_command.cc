@@ -15,7 +15,7 @@ struct LogArguments {
   ByteCount max_size{64 * kMebibyte};
 };
 
-void add_commands(Command& root) {
+void add_log_commands(Command& root) {
   const auto arguments = std::make_shared<LogArguments>();
   Command command = root.add_subcommand(
       "log", "Write standard input into the spool, as a log that the agent follows",
@@ -31,7 +31,7 @@ void add_commands(Command& root) {
   });
 }
 
-const CommandRegistration kRegistration(add_commands);
+const CommandRegistration kLogRegistration(add_log_commands);
 
 }  // namespace
 }  // namespace haul::cli

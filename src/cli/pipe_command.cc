@@ -30,7 +30,7 @@ struct PipeOptions {
                   make_system_error(ErrorCause::kFailed, "cannot {}", operation).value().message);
 }
 
-void write_output(std::span<const std::byte> bytes) {
+void write_received_bytes(std::span<const std::byte> bytes) {
   while (!bytes.empty()) {
     const ssize_t written_size = ::write(STDOUT_FILENO, bytes.data(), bytes.size());
     if (written_size < 0) throw_system_error("write to standard output");
@@ -40,7 +40,8 @@ void write_output(std::span<const std::byte> bytes) {
 
 void copy_to_output(Stream& stream) {
   std::vector<std::byte> buffer(kCopySize);
-  while (const std::size_t size = stream.read(buffer)) write_output(std::span(buffer).first(size));
+  while (const std::size_t size = stream.read(buffer))
+    write_received_bytes(std::span(buffer).first(size));
 }
 
 // A client starts a handshake on each link and resets all but one. A proxy has completed its own by
@@ -53,7 +54,7 @@ Stream accept_plaintext_client(Listener& listener, std::chrono::milliseconds tim
     std::size_t size = 0;
     const Expected<> result = library::catch_exception([&] { size = stream.read(first_byte); });
     if (result) {
-      write_output(std::span(first_byte).first(size));
+      write_received_bytes(std::span(first_byte).first(size));
       return stream;
     }
     auto next_stream = std::async(std::launch::async, &Listener::accept, &listener);
@@ -156,7 +157,7 @@ void add_pipe_command(Command& root) {
   command.set_action([options] { return run_pipe(*options); });
 }
 
-const CommandRegistration kRegistration(add_pipe_command);
+const CommandRegistration kPipeRegistration(add_pipe_command);
 
 }  // namespace
 }  // namespace haul::cli

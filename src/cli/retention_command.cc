@@ -15,7 +15,7 @@ using admin::Client;
 using admin::format_field;
 using admin::Json;
 
-struct Arguments {
+struct RetentionArguments {
   std::string path;
   bool is_dry_run = false;
   bool is_confirmed = false;
@@ -38,7 +38,7 @@ Expected<> print_rules(const Expected<std::string>& response, bool is_json) {
   });
 }
 
-Expected<> set_rules(Client& client, const Arguments& arguments) {
+Expected<> set_rules(Client& client, const RetentionArguments& arguments) {
   if (arguments.is_dry_run == arguments.is_confirmed) {
     return make_error(ErrorCause::kInvalidArgument,
                       "the rules delete files for good; give either --dry-run or --yes");
@@ -57,10 +57,10 @@ Expected<> set_rules(Client& client, const Arguments& arguments) {
       arguments.is_json);
 }
 
-void add_commands(Command& root) {
+void add_retention_commands(Command& root) {
   const std::string options = "--admin 10.0.0.1:7443 --credentials operator";
   const std::string example = "haul retention set " + options + " retention.toml --dry-run";
-  const auto arguments = std::make_shared<Arguments>();
+  const auto arguments = std::make_shared<RetentionArguments>();
   Command retention =
       root.add_subcommand("retention", "Have the servers delete files at an age", example);
 
@@ -82,7 +82,7 @@ void add_commands(Command& root) {
   show.add_option("--json", &arguments->is_json, "Print them as one JSON object");
 }
 
-const CommandRegistration kRegistration(add_commands);
+const CommandRegistration kRetentionRegistration(add_retention_commands);
 
 }  // namespace
 }  // namespace haul::cli

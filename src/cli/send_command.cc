@@ -207,7 +207,7 @@ void add_send_command(Command& root) {
   command.set_action([options] { return send_files(*options); });
 }
 
-const CommandRegistration kRegistration(add_send_command);
+const CommandRegistration kSendRegistration(add_send_command);
 
 }  // namespace
 }  // namespace haul::cli

@@ -11,21 +11,21 @@
 namespace haul::cli {
 namespace {
 
-struct Arguments {
+struct ServeArguments {
   server::SettingsSource source;
   NetworkOptions network;
   std::optional<ByteCount> receive_buffer;
 };
 
-Expected<> run_serve(Arguments& arguments) {
+Expected<> run_serve(ServeArguments& arguments) {
   if (arguments.network.network) arguments.source.network = arguments.network.get_network_kind();
   if (arguments.receive_buffer)
     arguments.source.receive_buffer_size = arguments.receive_buffer->value;
   return server::run_service(arguments.source, agent::check_fleet_config);
 }
 
-void add_commands(Command& root) {
-  const auto arguments = std::make_shared<Arguments>();
+void add_serve_commands(Command& root) {
+  const auto arguments = std::make_shared<ServeArguments>();
   server::SettingsSource& source = arguments->source;
   Command command = root.add_subcommand(
       "serve", "Run an ingest server",
@@ -67,7 +67,7 @@ void add_commands(Command& root) {
   add_config_check(root, "server", "serve", server::check_settings_file);
 }
 
-const CommandRegistration kRegistration(add_commands);
+const CommandRegistration kServeRegistration(add_serve_commands);
 
 }  // namespace
 }  // namespace haul::cli

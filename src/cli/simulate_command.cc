@@ -72,7 +72,7 @@ Expected<> simulate_workloads(const SimulateOptions& options) {
                     unexpected_count, total_run_count);
 }
 
-const CommandRegistration kRegistration([](Command& root) {
+const CommandRegistration kSimulateRegistration([](Command& root) {
   auto options = std::make_shared<SimulateOptions>();
   Command command = root.add_subcommand(
       "simulate", "Upload over a workload's links in virtual time, and check the result",

@@ -103,7 +103,7 @@ void add_seed_options(Command& command, simulation::SeedRange& range) {
   command.add_option("--jobs", &range.job_count, "Processes to run them in").set_range(1, 1024);
 }
 
-const CommandRegistration kRegistration([](Command& root) {
+const CommandRegistration kStressRegistration([](Command& root) {
   auto options = std::make_shared<StressOptions>();
   Command stress =
       root.add_subcommand("stress", "Check the guarantees under random faults in virtual time",

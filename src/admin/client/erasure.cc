@@ -17,11 +17,11 @@ namespace {
 using catalog::CatalogEntry;
 using catalog::LockStatus;
 
-constexpr std::size_t kConnectionCount = 64;
+constexpr std::size_t kErasureConnectionCount = 64;
 constexpr std::size_t kBatchCount = 128;
 // After this many temporary failures in a row, the server or its archive is probably down.
 // Versions that have bytes only on the servers count separately: a full disk still removes those.
-constexpr int kMaxConsecutiveFailureCount = 16;
+constexpr int kMaxErasureFailureCount = 16;
 
 constexpr absl::Duration kMaxClockLag = absl::Minutes(5);
 
@@ -43,7 +43,7 @@ struct FailureRun {
   void count_result(const Expected<Value>& result) {
     if (result || !result.error().is_temporary()) {
       count = 0;
-    } else if (++count >= kMaxConsecutiveFailureCount) {
+    } else if (++count >= kMaxErasureFailureCount) {
       is_stopped = true;
     }
   }
@@ -365,7 +365,7 @@ class Erasure {
   const OutputWriter& write_;
   absl::Time server_time_;  // Of the latest page.
   std::vector<catalog::Hold> holds_;
-  ClientPool pool_{client_, kConnectionCount};
+  ClientPool pool_{client_, kErasureConnectionCount};
   FailureRun local_failures_;
   FailureRun other_failures_;
   std::atomic<bool> is_lock_unsupported_ = false;

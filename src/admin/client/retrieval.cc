@@ -22,7 +22,7 @@ constexpr Duration kPollInterval = 250ms;
 constexpr Duration kPollIntervalPerRequest = 2ms;
 constexpr std::size_t kPollsPerReport = 8;
 constexpr std::size_t kMaxRequestedTruckCount = 20'000;
-constexpr std::size_t kConnectionCount = 32;
+constexpr std::size_t kRetrievalConnectionCount = 32;
 // The servers rewrite up to 256 files for a batch, within a timeout of 2 s. The first batch
 // measures their disks.
 constexpr std::size_t kMinBatchCount = 32;
@@ -296,7 +296,7 @@ Expected<> create_requests(Client& client, const std::vector<std::string>& truck
     requests.push_back({truck});
   }
   send_requests(client, parameters, requests);
-  ClientPool pool(client, kConnectionCount);
+  ClientPool pool(client, kRetrievalConnectionCount);
   for (std::size_t round = 1;; ++round) {
     HAUL_TRY(write_changes(client, requests, round % kPollsPerReport == 0, output));
     std::vector<TruckRequest*> open_requests;
