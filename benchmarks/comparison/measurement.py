@@ -4,15 +4,17 @@ import dataclasses
 import json
 import os
 import random
+import re
 import shutil
 import statistics
 import time
+from datetime import datetime
 from pathlib import Path
 from typing import Any
 
 from comparison.contenders import Contender, HaulContender, ReadyUpload, Setup, SimulatedContender
 from comparison.host_pauses import pause_processes
-from harness import Testbed, write_random_file
+from harness import Process, Testbed, write_random_file
 from harness.kernel import CompetingFlows
 from harness.uploads import wait_for_exit
 
@@ -122,6 +124,12 @@ def write_upload_files(setup: Setup, sizes: list[int], seed: int) -> list[str]:
     return hashes
 
 
+def read_exit_delay_s(agent: Process) -> float:
+    """Seconds since the agent logged its last saved file. `--once` exits later."""
+    timestamps = re.findall(r"^(\S+) info saved ", agent.read_stderr(), re.MULTILINE)
+    return time.time() - datetime.fromisoformat(timestamps[-1]).timestamp()
+
+
 def time_upload(run: Run, setup: Setup, upload: ReadyUpload, sizes: list[int]) -> Measurement:
     emulator = upload.network.emulator
     fields = emulator.workload
@@ -143,6 +151,8 @@ def time_upload(run: Run, setup: Setup, upload: ReadyUpload, sizes: list[int]) -
     is_haul = isinstance(run.contender, HaulContender)
     if not is_haul:  # A peer is not charged for starting its interpreter.
         seconds -= max(0, emulator.get_start_time() - launch_time)
+    if isinstance(run.contender, HaulContender) and run.contender.is_agent and exit_code == 0:
+        seconds -= read_exit_delay_s(client)
 
     final_bytes = competitors.get_acknowledged_bytes() if competitors else None
     result = emulator.stop()

@@ -22,7 +22,8 @@ class Report:
 
     def format_tables(self) -> str:
         return "\n".join([
-            self.format_table("Seconds from the client's start to its exit", format_time),
+            self.format_table("Seconds to the client's exit, or the agent's last saved file",
+                              format_time),
             self.format_table("Median RTT of other traffic on the worst path, seconds", format_rtt),
             self.format_table("Longest delivery gap, seconds, worst run", format_gap),
             self.format_table("Upload rate over one competing flow's rate", format_share),
