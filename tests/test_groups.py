@@ -203,11 +203,12 @@ def test_requests_of_many_trucks_name_each_trucks_own_cause(testbed):
 def test_quota_below_the_months_usage_applies_and_stops_a_running_upload(testbed):
     tier = IngestTier(testbed, "", 1)
     server = tier.servers[0]
-    agent = start_agent(tier, "truck-1", QUOTA.format(900) + 'rate_limit = "1MB"\n')
-    path = agent.add_file("large", 200_000_000)
+    agent = start_agent(tier, "truck-1", QUOTA.format(900) + 'rate_limit = "10MB"\n')
+    agent.add_file("large", 100_000_000)
     wait_until(lambda: agent.run_control()["links"][0]["month_bytes"] > 2_000_000, "the usage")
     configure_trucks(server, QUOTA.format(1), "--truck", "truck-1")
     wait_for_document(server, "truck_configuration", "applied")
+    path = agent.add_file("later", 1000)
     truck = wait_for_truck(server, lambda truck: truck["links"][0]["quota_state"] == "exhausted")
     assert truck["links"][0]["monthly_quota_bytes"] == 1_000_000
     wait_until(lambda: agent.run_control()["blocked_by"] == "quota", "the blocked upload")

@@ -138,9 +138,9 @@ void RemoteControl::update_links() {
           settings.is_metered ? control::LinkCost::kMetered : control::LinkCost::kUnmetered;
     } else if (settings.monthly_quota > 0U &&
                (trial_.has_state(State::kOnTrial) ||
-                std::ranges::count(reported_links, link) == 0) &&
-               has_allowance(link)) {
-      // This also confirms a quota below the month's usage, since later orders arrive the same way.
+                (std::ranges::count(reported_links, link) == 0 && has_allowance(link)))) {
+      // A trial also confirms a quota below the month's usage, since later orders arrive this way.
+      // Its timeout bounds its bytes; the tail of the stopped upload would use up the allowance.
       costs[interface.id] = control::LinkCost::kOverQuota;
     }
   }
