@@ -8,6 +8,11 @@ two such names apart. Refusing those files would have let a truck hide evidence 
 
 A finished file is recognized by its hash, and a partial one is hashed again, so no file needs its own sync: one `syncfs` precedes `SHA256SUMS`.
 
+## Trucks without a match
+
+A mistyped `--truck` beside a right one gave exit code 0, so an incident's directory looked complete. Failing before any download would let one retired truck block a script's list. The command
+now names each truck without a match, downloads the rest, and exits with 3 if a named truck has neither a report nor a version. A selector's trucks have labels, so they only get the warning.
+
 ## Measurements
 
 `benchmarks/staff_commands.py`, against `curl --parallel` with 16 connections, which checks no hash. The load average was about 100 on 32 cores, so only large differences count.
@@ -19,4 +24,7 @@ A finished file is recognized by its hash, and a partial one is hashed again, so
 | 100,000 of 2 kB | 16 connections | 184 s | 151 s |
 | | 64 connections | 126 s | 154 s |
 
-The small files ran once each. The guess behind 64 connections is that each download waits for a sync of `access.log`, which concurrent ones share; no profile has confirmed it.
+At `-O2` on 8 reserved vCPUs, the clips took 4.8 to 5.2 s against 5.3 to 6.1 for `curl` (three alternating runs), and the small files 48 s (one run, without `curl`). Nearly half of the server's samples were
+then in its disk threads, and a tenth in the access log.
+
+In the table, the small files ran once each. The guess behind 64 connections is that each download waits for a sync of `access.log`, which concurrent ones share; no profile has confirmed it.

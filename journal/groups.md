@@ -39,7 +39,18 @@ batch that misses the peers' timeout cannot be repeated in parts, as labels are;
 precedes the trucks, so the client asks for the next page at once and parses up to eight in parallel. The servers exchange each truck as they store it, and decode equal bytes once; before, a truck was decoded five times
 and encoded twice. Together: 2.0 to 2.2 s in six runs, while the servers also refilled listings. That is just above the target of 2 s. The gain of each change alone, and `-O2`, were not measured.
 
-What remains is the chain of pages, each of which needs its predecessor's cursor, and 6 s of the client's CPU in nlohmann::json. With fewer than four cores that dominates again.
+What remained was the chain of pages, each of which needs its predecessor's cursor, and 5 s of the client's CPU in nlohmann::json. At `-O2` on 8 reserved vCPUs of a host with a load average of
+100 to 400, three runs each:
+
+| Step | Seconds | Client CPU seconds |
+|---|---|---|
+| Before | 2.8 to 3.5 | 5.2 |
+| The client parses with RapidJSON (alternating with the row above) | 2.3 to 2.7 | 1.4 |
+| The first page names cursors that split the rest, six connections read those ranges, and the admin workers decode the trucks | 1.1 to 1.4; 0.89 to 0.95 in another series | 1.5 |
+
+The parser alone gained little, since no stage of the chain took over a third of a page's time. A prefetch in the server, as `list` has, would have hidden only the peers' answer, and needs state. The
+split needs none: a server's own trucks are a sample of the fleet's, and a wrong split costs only time. Decoding on the ingest thread would then have been the limit, at 0.45 s, and delayed commits; that
+move was not measured alone. The console reads the same ranges. Its own shortcut had looked for the cursor after the trucks, and so parsed each page twice.
 
 ## Why a truck is behind
 

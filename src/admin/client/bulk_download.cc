@@ -48,7 +48,8 @@ Expected<std::vector<CatalogEntry>> list_truck_entries(Client& client, ListReque
   do {
     Expected<catalog::ListPage> page = client.list_uploads(request);
     HAUL_TRY(page);
-    if ((total_count += page->entries.size()) > kMaxVersionCount) {
+    total_count += page->entries.size();
+    if (total_count > kMaxVersionCount) {
       return make_error(ErrorCause::kLimitExceeded,
                         "more than {} versions match; narrow the selection", kMaxVersionCount);
     }
