@@ -1,5 +1,7 @@
 #include "server/cluster/quorum/list_operation.h"
 
+#include <absl/container/flat_hash_map.h>
+
 #include <tuple>
 
 #include "server/cluster/quorum/map_confirmation.h"
@@ -47,6 +49,7 @@ class ListOperation final : public Operation {
     }
     reply_counts_.clear();
     uncovered_count_ = request_.truck ? 1 : placement.get_map().partition_count;
+    reply_counts_.reserve(uncovered_count_);
     for (const auto& entry : servers_) ask_server(entry.first);
     start_timer(kListPollInterval);
   }
@@ -271,8 +274,9 @@ class ListOperation final : public Operation {
     if (scope_ == ListScope::kEveryServer) indexed.page.missing_servers = list_missing_servers();
     indexed.page.history_error = find_history_error();
     collect_current_attempts(indexed.page);
-    for (const VersionKey& key : collect_keys(indexed.page.next))
-      indexed.versions.push_back({key, build_quorum(key)});
+    const std::vector<KeyReference> keys = collect_keys(indexed.page.next);
+    indexed.versions.reserve(keys.size());
+    for (const VersionKey& key : keys) indexed.versions.push_back({key, build_quorum(key)});
     collect_roots(indexed.page);
     for (const auto& [id, server] : servers_) {
       if (!request_.changed_since || !server.has_answered || is_stale(id, server.reply) ||
@@ -303,7 +307,7 @@ class ListOperation final : public Operation {
   Callback<VersionPage> callback_;
   const TimePoint expiry_time_;
   std::map<ServerId, Server> servers_;
-  std::map<PartitionIndex, std::size_t> reply_counts_;
+  absl::flat_hash_map<PartitionIndex, std::size_t> reply_counts_;
   std::size_t uncovered_count_ = 0;
 };
 
