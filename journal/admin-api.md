@@ -78,6 +78,10 @@ Alternating with 0.1.1 on files from `haul send`: 0.73 to 0.80 s against 0.40 to
 without those it is 0.46 s. What remains is the decoding and the quorum check of each record on the ingest thread, spread over
 many functions.
 
+On three servers, 100,000 files took 2.1 to 2.6 s at `-O2`, above the target of 2 s. A fifth of the ingest thread's samples were in a tree of reply counts, which each page filled with
+every partition. With a hash table, and the page's vector reserved, the median of six alternating runs fell from 3.8 to 3.3 s (3.5 to 5.1 against 2.6 to 3.8). That was at `-O1` on a host with a
+load average of 600, so the gain is uncertain, and `-O2` was not measured again. The rest is the copying and merging of each record's states.
+
 ## A crash in a dependency
 
 The fuzzer of the requests aborted within seconds on an input that ended with the byte 0xD2. The first guess was a bug of fmt
