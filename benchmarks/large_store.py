@@ -17,11 +17,13 @@ sys.path.insert(0, str(Path(__file__).resolve().parents[1] / "tests"))
 
 from harness.export_targets import DirectoryTarget, S3Target  # noqa: E402
 from harness.ingest_tier import IngestTier  # noqa: E402
-from harness.processes import Event  # noqa: E402
+from harness.processes import Event, read_cpu_seconds, wait_until  # noqa: E402
 from harness.testbed import Testbed, get_default_binary  # noqa: E402
 from measured_load import measure_load  # noqa: E402
 
-LIST_TIMEOUT_S = 1800
+TIMEOUT_S = 1800
+IDLE_INTERVAL_S = 5
+MAX_IDLE_CORES = 0.1
 
 
 def measure_seconds(operation: Callable[[], object]) -> float:
@@ -30,13 +32,25 @@ def measure_seconds(operation: Callable[[], object]) -> float:
     return round(time.monotonic() - start, 3)
 
 
+def measure_start_scan(process_id: int) -> Event:
+    """Waits until the server is idle. After a start, it reads each unexported record once."""
+    def is_idle() -> bool:
+        start_cpu_s = read_cpu_seconds(process_id)
+        time.sleep(IDLE_INTERVAL_S)
+        return read_cpu_seconds(process_id) - start_cpu_s < MAX_IDLE_CORES * IDLE_INTERVAL_S
+
+    scan_s = measure_seconds(lambda: wait_until(is_idle, "an idle server", TIMEOUT_S))
+    return {"scan_s": round(scan_s - IDLE_INTERVAL_S),
+            "scan_cpu_s": round(read_cpu_seconds(process_id), 1)}
+
+
 def measure_queries(tier: IngestTier) -> Event:
     server = tier.servers[0]
 
     def run_command(command: str, *arguments: object) -> None:
         process = tier.testbed.start_haul(command, *server.get_admin_arguments(), *arguments,
                                           stdout=subprocess.DEVNULL)
-        assert process.wait(LIST_TIMEOUT_S) == 0, process.describe()
+        assert process.wait(TIMEOUT_S) == 0, process.describe()
 
     tier.kill()
     return {
@@ -45,6 +59,7 @@ def measure_queries(tier: IngestTier) -> Event:
         "get_s": measure_seconds(
             lambda: run_command("get", "--truck", "truck-0", "camera/000000001.bin")),
         "list_truck_s": measure_seconds(lambda: run_command("list", "--truck", "truck-0")),
+        **measure_start_scan(server.process.pid),
         "list_s": measure_seconds(lambda: run_command("list", "--json"))}
 
 

@@ -22,10 +22,10 @@ def measure_load(testbed: Testbed, server_pids: Sequence[int], duration_s: float
 
     load = testbed.start_haul("load", "--json", "--duration", duration_s, *arguments)
     load.wait_for_event("connected", timeout_s=CONNECTION_TIMEOUT_S)
-    end_time, start_cpu_s = time.monotonic() + duration_s, sum_cpu_seconds()
+    start_time, start_cpu_s = time.monotonic(), sum_cpu_seconds()
     sample_servers()
-    time.sleep(max(0, end_time - time.monotonic()))
-    cpu_s = sum_cpu_seconds() - start_cpu_s
+    time.sleep(max(0, start_time + duration_s - time.monotonic()))
+    cpu_s, elapsed_s = sum_cpu_seconds() - start_cpu_s, time.monotonic() - start_time
     sample_servers()
     if load.wait(CONNECTION_TIMEOUT_S) != 0:
         raise RuntimeError(f"failed: {load.describe()}")
@@ -34,7 +34,7 @@ def measure_load(testbed: Testbed, server_pids: Sequence[int], duration_s: float
         raise RuntimeError(f"a file is unsaved: {summary} from {load.describe()}")
     page_counts = [int(Path(f"/proc/{pid}/statm").read_text().split()[1]) for pid in server_pids]
     return {name: value for name, value in summary.items() if "join" not in name} | {
-        "cores_per_server": round(cpu_s / duration_s / len(server_pids), 4),
+        "cores_per_server": round(cpu_s / elapsed_s / len(server_pids), 4),
         "mb_per_cpu_s": round(summary["committed_bytes"] / 1e6 / cpu_s, 2),
         "max_resident_mb": max(page_counts) * os.sysconf("SC_PAGESIZE") // 10**6,
         "load_average": round(os.getloadavg()[0])}

@@ -18,6 +18,7 @@ from pathlib import Path
 
 sys.path.append(str(Path(__file__).resolve().parents[1] / "tests"))
 
+from fleet.monitor import scrape_metrics  # noqa: E402
 from harness import Testbed, wait_until  # noqa: E402
 from harness.etcd import Etcd  # noqa: E402
 from harness.export_targets import S3Target  # noqa: E402
@@ -36,7 +37,11 @@ FAULT_DURATIONS_S = (2, 10)
 SAMPLE_INTERVAL_S = 7
 AUDIT_INTERVAL_S = 45
 RECOVERY_TIMEOUT_S = 300
-CONFIG = '[cluster]\nexport_delay = "20s"\n[export]\ncatalog_delay = "{catalog_delay_s}s"\n'
+CONFIG = """limits.memory = "{options.memory_mib}MiB"
+cluster.export_delay = "20s"
+[export]
+catalog_delay = "{options.catalog_delay}s"
+"""
 
 
 class Soak:
@@ -44,7 +49,7 @@ class Soak:
         os.environ["MINIO_PROMETHEUS_AUTH_TYPE"] = "public"
         self._options = options
         self._archive, etcd = S3Target(testbed), Etcd(testbed)
-        config = CONFIG.format(catalog_delay_s=options.catalog_delay) + self._archive.get_config()
+        config = CONFIG.format(options=options) + self._archive.get_config()
         self._cluster = LocalCluster(testbed, SERVER_COUNT, "--etcd", etcd.url, config=config)
         self._samples = SampleLog(testbed.directory / "samples.jsonl")
         self._auditor = Auditor(self._cluster, self._archive, self._samples, options.max_age)
@@ -112,7 +117,7 @@ class Soak:
     def _sample_resources(self) -> None:
         for index, server in enumerate(self._cluster.servers):
             directory = Path(server["data_dir"])
-            values = {"metrics": self._cluster.read_status(server).get("metrics")}
+            values: dict[str, object] = {"metrics": scrape_metrics(server["metrics"])}
             if index < LONG_LIVED_SERVER_COUNT:
                 values |= sample_process(server["pid"]) | {
                     "index_bytes": measure_allocated_bytes(directory, "index-*"),
@@ -130,6 +135,8 @@ def main() -> int:
     parser.add_argument("--duration", type=float, default=3600, metavar="SECONDS")
     parser.add_argument("--max-age", type=int, default=360, metavar="SECONDS")
     parser.add_argument("--catalog-delay", type=int, default=120, metavar="SECONDS")
+    parser.add_argument("--memory-mib", type=int, default=3072,
+                        help="limits.memory; lower values fill the caches sooner")
     parser.add_argument("--trucks", type=int, default=200)
     parser.add_argument("--file-rate", type=float, default=20, help="files per second")
     parser.add_argument("--size-scale", type=float, default=0.01, help="as for haul load")
