@@ -218,6 +218,7 @@ paths:
       summary: End all holds of a case, and return them
       parameters:
         - {name: case, in: query, required: true, schema: {type: string}}
+        - {name: if_tag, in: query, schema: {type: string}, description: "The tag from listHolds for this case; any other gives 503. Without it, a request that you abandon can release a later hold."}
       responses:
         "200": {$ref: "#/components/responses/Holds"}
         default: {$ref: "#/components/responses/Error"}
@@ -233,6 +234,7 @@ paths:
       summary: Replace the retention rules; an empty body ends them
       parameters:
         - {name: allow_short, in: query, schema: {type: boolean, default: false}, description: Accept a max_age under a day.}
+        - {name: if_revision, in: query, schema: {type: integer}, description: "The revision from getRetention; any other gives 503. Without it, a request that you abandon can replace later rules."}
       requestBody:
         content:
           application/toml:
@@ -505,8 +507,9 @@ components:
         application/json:
           schema:
             type: object
-            required: [holds]
+            required: [holds, tag]
             properties:
+              tag: {type: string, description: Changes with each addition or release of one of these holds.}
               holds:
                 type: array
                 items:

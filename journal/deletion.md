@@ -55,6 +55,19 @@ each batch of 512 read its records anew, and outranked the additions. All batche
 wins by its content. The same tie could let an abandoned `retention set` beat a later one, so the rules' content starts with their time. That the abandoned change takes
 effect after a `hold list` stays possible: a fence would make every read a write to the archive. Only a later successful change settles the result, as the manual says.
 
+A third test paused the server before that listing, interrupted the command and added the hold again. The server then read the later state, and released it.
+That was the mechanism's third find, and each came from a server that chose the revision by itself. **The command now reads first, and its change names what it read**
+(`if_tag`, `if_revision`), so no delay at the server can move it past a later change.
+
+| Option | Result |
+|---|---|
+| A deadline between the request and the read | A script can interrupt and repeat within any deadline |
+| Check that the client is still connected | A partition hides the close |
+| Compare the dates of the request and the hold | A wrong clock could block a release for good |
+| The sum of the revisions as the tag | Three holds of revision 1 equal one that was released and added again |
+
+The conditions are optional in the API. An abandoned `hold add` can still follow a later release, which deletes nothing.
+
 The system test found that servers stored an estimate for an unknown start, 15 minutes before the end, so a hold with `--until` missed a longer
 recording. The record now says that its start is estimated.
 

@@ -116,6 +116,10 @@ def test_api_and_bad_input(testbed):
     assert send_request(server, "/v1/holds", method="DELETE")[0].status == 400
     response, _ = send_request(server, "/v1/holds", {"case": "a"}, "DELETE", role="viewer")
     assert response.status == 403
+    old_tag = call_api(server, "/v1/holds", {"case": "a"})["tag"]
+    call_api(server, "/v1/holds", {"case": "a", "truck": "b"}, "POST")
+    response, _ = send_request(server, "/v1/holds", {"case": "a", "if_tag": old_tag}, "DELETE")
+    assert response.status == 503
     assert len(call_api(server, "/v1/holds", {"case": "a"}, "DELETE")["holds"]) == 2
     assert list_holds(server) == []
 

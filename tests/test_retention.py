@@ -177,6 +177,7 @@ def test_bad_file_names_its_line_and_changes_nothing(testbed):
     assert set_retention(server, "").returncode == 2
     assert send_request(server, "/v1/retention", method="PUT", body=RULES.encode())[0].status == 400
     assert send_request(server, "/v1/retention", method="PUT", role="viewer")[0].status == 403
+    assert send_request(server, "/v1/retention", {"if_revision": "0"}, "PUT")[0].status == 503
     assert call_api(server, "/v1/retention")["revision"] == 1
     assert set_retention(server, server.run_admin("retention show").stdout, "--yes").returncode == 0
     assert show_rules(server) == [("*.mp4", "30d")]

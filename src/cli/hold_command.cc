@@ -106,10 +106,16 @@ Expected<> list_holds(Client& client, const HoldArguments& arguments) {
       });
 }
 
+// The tag keeps a release that is interrupted from removing a hold that is added afterwards.
 Expected<> release_holds(Client& client, const HoldArguments& arguments) {
+  admin::QueryParameters parameters = arguments.make_parameters();
+  HAUL_TRY(Client::read_json(client.send_request("GET", admin::kHoldsPath, parameters),
+                             [&](const Json& response) -> Expected<> {
+                               parameters.emplace("if_tag", response.at("tag").get<std::string>());
+                               return {};
+                             }));
   return Client::read_json(
-      client.send_request("DELETE", admin::kHoldsPath, arguments.make_parameters()),
-      [](const Json& response) {
+      client.send_request("DELETE", admin::kHoldsPath, parameters), [](const Json& response) {
         return write_output(fmt::format("released {} holds\n", response.at("holds").size()));
       });
 }

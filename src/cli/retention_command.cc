@@ -51,10 +51,17 @@ Expected<> set_rules(Client& client, const RetentionArguments& arguments) {
   if (arguments.is_dry_run) {
     return admin::preview_retention(client, *rules, arguments.is_json).and_then(write_output);
   }
-  return print_rules(
-      client.send_request("PUT", admin::kRetentionPath,
-                          {{"allow_short", arguments.allows_short_ages ? "true" : "false"}}, *text),
-      arguments.is_json);
+  // The revision keeps a change that is interrupted from replacing a later one.
+  admin::QueryParameters parameters{
+      {"allow_short", arguments.allows_short_ages ? "true" : "false"}};
+  HAUL_TRY(Client::read_json(client.send_request("GET", admin::kRetentionPath, {}),
+                             [&](const Json& retention) -> Expected<> {
+                               parameters.emplace("if_revision",
+                                                  dump_json(retention.at("revision")));
+                               return {};
+                             }));
+  return print_rules(client.send_request("PUT", admin::kRetentionPath, parameters, *text),
+                     arguments.is_json);
 }
 
 void add_retention_commands(Command& root) {

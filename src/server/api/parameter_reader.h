@@ -3,6 +3,8 @@
 
 #include <absl/strings/numbers.h>
 
+#include <absl/strings/numbers.h>
+
 #include "server/api/requests.h"
 
 namespace haul::admin {
@@ -10,6 +12,11 @@ namespace haul::admin {
 using server::QueryParameters;
 
 inline Expected<std::string> parse_text(std::string_view text) { return std::string(text); }
+
+inline Expected<std::uint64_t> parse_unsigned(std::string_view text) {
+  if (std::uint64_t value = 0; absl::SimpleAtoi(std::string(text), &value)) return value;
+  return make_error(ErrorCause::kInvalidArgument, "{:?} is not an unsigned integer", text);
+}
 
 inline Expected<bool> parse_flag(std::string_view text) {
   if (bool value = false; absl::SimpleAtob(std::string(text), &value)) return value;

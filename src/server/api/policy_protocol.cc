@@ -86,13 +86,27 @@ Expected<std::optional<std::string>> parse_case_request(QueryParameters paramete
   return case_id;
 }
 
-Expected<catalog::RetentionRules> parse_retention_request(QueryParameters parameters,
-                                                          std::string_view body) {
+Expected<ReleaseRequest> parse_release_request(QueryParameters parameters) {
+  ReleaseRequest request;
+  ParameterReader reader(std::move(parameters));
+  reader.read_required("case", request.case_id, parse_case_id);
+  reader.read_optional("if_tag", request.expected_tag, parse_text);
+  HAUL_TRY(reader.finish_reading());
+  return request;
+}
+
+Expected<RetentionRequest> parse_retention_request(QueryParameters parameters,
+                                                   std::string_view body) {
   bool allows_short_ages = false;
+  std::optional<std::uint64_t> expected_revision;
   ParameterReader reader(std::move(parameters));
   reader.read_optional("allow_short", allows_short_ages, parse_flag);
+  reader.read_optional("if_revision", expected_revision, parse_unsigned);
   HAUL_TRY(reader.finish_reading());
-  return parse_retention_file(body, "the request's body", allows_short_ages);
+  return parse_retention_file(body, "the request's body", allows_short_ages)
+      .map([&](catalog::RetentionRules rules) {
+        return RetentionRequest{std::move(rules), expected_revision};
+      });
 }
 
 Expected<catalog::RetentionRules> parse_retention_file(std::string_view text,
@@ -150,6 +164,7 @@ server::HttpResponse make_hold_response(const catalog::HoldResult& result) {
 
 server::HttpResponse make_holds_response(const std::vector<catalog::Hold>& holds) {
   JsonWriter json;
+  json.add_text("tag", catalog::compute_hold_tag(holds));
   json.add_objects("holds", holds, [](JsonWriter& member, const catalog::Hold& hold) {
     member.add_text("case", hold.case_id);
     member.add_text("truck", hold.truck);

@@ -10,12 +10,23 @@ namespace haul::admin {
 inline constexpr std::string_view kHoldsPath = "/v1/holds";
 inline constexpr std::string_view kRetentionPath = "/v1/retention";
 
+struct ReleaseRequest {
+  std::string case_id;
+  std::optional<std::string> expected_tag;
+};
+
+struct RetentionRequest {
+  catalog::RetentionRules rules;
+  std::optional<std::uint64_t> expected_revision;
+};
+
 // Each fails with kInvalidArgument.
 Expected<catalog::Hold> parse_hold_request(server::QueryParameters parameters);
 // Returns the value of `case`.
 Expected<std::optional<std::string>> parse_case_request(server::QueryParameters parameters);
-Expected<catalog::RetentionRules> parse_retention_request(server::QueryParameters parameters,
-                                                          std::string_view body);
+Expected<ReleaseRequest> parse_release_request(server::QueryParameters parameters);
+Expected<RetentionRequest> parse_retention_request(server::QueryParameters parameters,
+                                                   std::string_view body);
 // `file_name` is for errors.
 Expected<catalog::RetentionRules> parse_retention_file(std::string_view text,
                                                        const std::string& file_name,

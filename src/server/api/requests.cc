@@ -35,11 +35,6 @@ Expected<Cursor> decode_cursor(std::string_view text) {
   return make_error(ErrorCause::kInvalidArgument, "{:?} is not the next_cursor of a page", text);
 }
 
-Expected<std::uint64_t> parse_unsigned(std::string_view text) {
-  if (std::uint64_t value = 0; absl::SimpleAtoi(std::string(text), &value)) return value;
-  return make_error(ErrorCause::kInvalidArgument, "{:?} is not an unsigned integer", text);
-}
-
 Expected<std::chrono::milliseconds> parse_age(std::string_view text) {
   const Expected<std::uint64_t> count = parse_unsigned(text);
   HAUL_TRY(count);

@@ -3,6 +3,7 @@
 #include <algorithm>
 #include <set>
 
+#include "base/sha256.h"
 #include "base/tagged_codec.h"
 #include "base/text.h"
 
@@ -43,6 +44,12 @@ Expected<> validate_case_id(const std::string& case_id) {
                     "case={:?} must have 1 to {} bytes of printable text, without a space at "
                     "either end",
                     case_id.substr(0, 2 * kMaxCaseIdSize), kMaxCaseIdSize);
+}
+
+std::string compute_hold_tag(const std::vector<Hold>& holds) {
+  std::string digests;
+  for (const Hold& hold : holds) digests += to_string_view(compute_sha256(encode_tagged(hold)));
+  return to_hex(compute_sha256(to_bytes(digests)));
 }
 
 std::vector<std::string> list_holding_cases(const std::vector<Hold>& holds,

@@ -28,15 +28,19 @@ struct Hold {
   // These two are for people.
   std::string operator_name;
   std::int64_t unix_seconds = 0;
+  std::uint64_t revision = 0;  // Of its record; a read sets it.
 
   // A recording whose start or end is unknown extends without limit in that direction.
   [[nodiscard]] bool covers_version(const CatalogEntry& entry) const;
 
-  HAUL_FIELDS(case_id, truck, name_prefix, since_ns, until_ns, operator_name, unix_seconds)
+  HAUL_FIELDS(case_id, truck, name_prefix, since_ns, until_ns, operator_name, unix_seconds,
+              revision)
   bool operator==(const Hold&) const = default;
 };
 
 Expected<> validate_case_id(const std::string& case_id);
+// It changes whenever one of `holds` is added, added again or released.
+std::string compute_hold_tag(const std::vector<Hold>& holds);
 // Sorted and distinct.
 std::vector<std::string> list_holding_cases(const std::vector<Hold>& holds,
                                             const CatalogEntry& entry);
@@ -68,7 +72,7 @@ struct RetentionRules {
   [[nodiscard]] std::optional<std::size_t> find_rule(const CatalogEntry& entry) const;
 };
 
-// Without the revision. Empty if there is no rule.
+// Without the revision.
 std::string encode_retention_rules(const RetentionRules& rules);
 Expected<RetentionRules> decode_retention_rules(const std::string& content);
 
@@ -81,7 +85,8 @@ struct RetentionStatistics {
 };
 
 // A change succeeds once two replicas, and the archive if there is one, have it. After a failure it
-// may take effect at any time until the next successful change.
+// may take effect at any time until the next successful change. For one whose caller has stopped
+// waiting, only its `expected_` argument ensures that: it fails if the state is no longer that one.
 class Policy {
  public:
   virtual ~Policy() = default;
@@ -91,9 +96,11 @@ class Policy {
   // By truck and case.
   virtual void list_holds(Callback<std::vector<Hold>> callback) = 0;
   // Returns the released ones. Fails with kNotFound if the case has none.
-  virtual void release_holds(std::string case_id, Callback<std::vector<Hold>> callback) = 0;
+  virtual void release_holds(std::string case_id, std::optional<std::string> expected_tag,
+                             Callback<std::vector<Hold>> callback) = 0;
 
-  virtual void set_retention(RetentionRules rules, Callback<RetentionRules> callback) = 0;
+  virtual void set_retention(RetentionRules rules, std::optional<std::uint64_t> expected_revision,
+                             Callback<RetentionRules> callback) = 0;
   virtual void get_retention(Callback<RetentionRules> callback) = 0;
   [[nodiscard]] virtual RetentionStatistics get_retention_statistics() const = 0;
 };

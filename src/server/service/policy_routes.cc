@@ -40,13 +40,12 @@ class PolicyRoutes {
   }
 
   Expected<> release_holds(const Exchange& exchange) const {
-    const auto case_id = admin::parse_case_request(exchange.parameters);
-    HAUL_TRY(case_id);
-    if (!*case_id) {
-      return make_error(ErrorCause::kInvalidArgument, "parameter \"case\": it is required");
-    }
-    spdlog::info("{:?} releases the holds of case {:?}", exchange.request.client->name, **case_id);
-    policy_.release_holds(**case_id, make_responder(admin::make_holds_response, exchange));
+    const auto request = admin::parse_release_request(exchange.parameters);
+    HAUL_TRY(request);
+    spdlog::info("{:?} releases the holds of case {:?}", exchange.request.client->name,
+                 request->case_id);
+    policy_.release_holds(request->case_id, request->expected_tag,
+                          make_responder(admin::make_holds_response, exchange));
     return {};
   }
 
@@ -57,11 +56,12 @@ class PolicyRoutes {
   }
 
   Expected<> set_retention(const Exchange& exchange) const {
-    auto rules = admin::parse_retention_request(exchange.parameters, exchange.request.body);
-    HAUL_TRY(rules);
-    rules->operator_name = exchange.request.client->name;
-    spdlog::info("{:?} sets {} retention rules", rules->operator_name, rules->rules.size());
-    policy_.set_retention(std::move(*rules),
+    auto request = admin::parse_retention_request(exchange.parameters, exchange.request.body);
+    HAUL_TRY(request);
+    auto& [rules, expected_revision] = *request;
+    rules.operator_name = exchange.request.client->name;
+    spdlog::info("{:?} sets {} retention rules", rules.operator_name, rules.rules.size());
+    policy_.set_retention(std::move(rules), expected_revision,
                           make_responder(admin::make_retention_response, exchange));
     return {};
   }

@@ -48,8 +48,9 @@ class HoldScheduleTest : public ClusterFixture {
   bool set_rules(const catalog::RetentionRules& rules) {
     const std::size_t index = cluster_.get_policy_checker().record_rules(rules);
     const auto result = run_command<catalog::RetentionRules>(
-        second_,
-        [rules](catalog::Policy& policy, auto callback) { policy.set_retention(rules, callback); });
+        second_, [rules](catalog::Policy& policy, auto callback) {
+          policy.set_retention(rules, {}, callback);
+        });
     if (result) cluster_.get_policy_checker().confirm_rules(index);
     return result.has_value();
   }
@@ -218,7 +219,7 @@ TEST_F(HoldScheduleTest, RetentionWaitsForTheAgeAndForTheArchiveAfterARestore) {
   cluster_.get_policy_checker().record_release("case");
   ASSERT_TRUE(run_command<std::vector<catalog::Hold>>(
       first_,
-      [](catalog::Policy& policy, auto callback) { policy.release_holds("case", callback); }));
+      [](catalog::Policy& policy, auto callback) { policy.release_holds("case", {}, callback); }));
   cluster_.skip_time(6h);
   cluster_.run_for(10s);
   EXPECT_EQ(get_latest(first_), Outcome::kNotFound);

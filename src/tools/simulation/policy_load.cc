@@ -79,7 +79,7 @@ PolicyLoad::Command PolicyLoad::make_rules_command(const catalog::RetentionRules
   timeline_.log_event("retention set" + text);
   const std::size_t index = cluster_.get_policy_checker().record_rules(rules);
   return [this, rules, index](catalog::Policy& policy, const ResultHandler& handle_result) {
-    policy.set_retention(rules, [this, index, handle_result](const auto& result) {
+    policy.set_retention(rules, {}, [this, index, handle_result](const auto& result) {
       if (result) cluster_.get_policy_checker().confirm_rules(index);
       handle_result(result.has_value());
     });
@@ -110,7 +110,7 @@ PolicyLoad::Command PolicyLoad::make_release_command(const std::string& case_id)
   released_case_ids_.insert(case_id);
   cluster_.get_policy_checker().record_release(case_id);
   return [case_id](catalog::Policy& policy, const ResultHandler& handle_result) {
-    policy.release_holds(case_id, [handle_result](const auto& result) {
+    policy.release_holds(case_id, {}, [handle_result](const auto& result) {
       handle_result(result || result.error().cause == ErrorCause::kNotFound);
     });
   };

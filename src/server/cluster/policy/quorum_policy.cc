@@ -41,6 +41,7 @@ class HoldAddition : public std::enable_shared_from_this<HoldAddition> {
                                   holds->size()));
     }
     write_policy_record(context_, key, std::string(to_string_view(encode_tagged(hold_))),
+                        /*expected_revision=*/std::nullopt,
                         [self = shared_from_this()](const Expected<std::uint64_t>& revision) {
                           if (!revision) return self->callback_(make_unexpected(revision.error()));
                           self->list_versions();
@@ -218,13 +219,21 @@ void QuorumPolicy::list_holds(Callback<Holds> callback) {
 }
 
 // It completes no failed release first, so that the repetition of one succeeds.
-void QuorumPolicy::release_holds(std::string case_id, Callback<Holds> callback) {
+void QuorumPolicy::release_holds(std::string case_id, std::optional<std::string> expected_tag,
+                                 Callback<Holds> callback) {
   const auto release_case = [this, case_id = std::move(case_id),
+                             expected_tag = std::move(expected_tag),
                              callback = std::move(callback)](Expected<HoldRecords> holds) {
     if (!holds) return callback(make_unexpected(holds.error()));
     std::erase_if(*holds, [&](const HoldRecord& record) { return record.hold.case_id != case_id; });
     if (holds->empty()) {
       return callback(make_error(ErrorCause::kNotFound, "case {:?} has no hold", case_id));
+    }
+    if (expected_tag && catalog::compute_hold_tag(extract_holds(*holds)) != *expected_tag) {
+      return callback(make_error(ErrorCause::kUnavailable,
+                                 "the holds of case {:?} have changed since they were read, so "
+                                 "none is released; check them, and repeat the command",
+                                 case_id));
     }
     write_releases(context_, std::make_shared<HoldRecords>(std::move(*holds)), 0, callback);
   };
@@ -232,10 +241,13 @@ void QuorumPolicy::release_holds(std::string case_id, Callback<Holds> callback) 
 }
 
 void QuorumPolicy::set_retention(catalog::RetentionRules rules,
+                                 std::optional<std::uint64_t> expected_revision,
                                  Callback<catalog::RetentionRules> callback) {
-  context_.post_event([this, rules = std::move(rules), callback = std::move(callback)]() mutable {
+  context_.post_event([this, rules = std::move(rules), expected_revision,
+                       callback = std::move(callback)]() mutable {
     rules.unix_seconds = estimate_save_unix_seconds(context_);
     write_policy_record(context_, make_retention_key(), encode_retention_rules(rules),
+                        expected_revision,
                         [rules, callback](const Expected<std::uint64_t>& revision) mutable {
                           if (!revision) return callback(make_unexpected(revision.error()));
                           rules.revision = *revision;

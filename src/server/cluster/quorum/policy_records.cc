@@ -99,6 +99,7 @@ void read_hold_records(Context& context, const std::optional<std::string>& truck
       UploadState& state = version.committed.state;
       if (state.policy.content.empty() || !*records) continue;
       if (std::optional<Hold> hold = decode_tagged<Hold>(to_bytes(state.policy.content))) {
+        hold->revision = state.policy.revision;
         (*records)->push_back({std::move(*hold), std::move(state)});
       } else {
         *records = make_error(ErrorCause::kDamaged, "a stored hold is malformed");
@@ -198,15 +199,22 @@ void replace_policy_record(Context& context, const VersionKey& key, UploadState 
 }
 
 void write_policy_record(Context& context, const VersionKey& key, std::string content,
+                         std::optional<std::uint64_t> expected_revision,
                          Callback<std::uint64_t> callback) {
-  read_checked_versions(
-      context, {key},
-      [&context, key, content = std::move(content),
+  const auto replace_record =
+      [&context, key, content = std::move(content), expected_revision,
        callback = std::move(callback)](Expected<std::vector<ListedVersion>> records) {
         if (!records) return callback(make_unexpected(records.error()));
-        replace_policy_record(context, key, std::move(records->front().committed.state), content,
-                              callback);
-      });
+        UploadState& state = records->front().committed.state;
+        if (expected_revision && state.policy.revision != *expected_revision) {
+          return callback(make_error(ErrorCause::kUnavailable,
+                                     "another change has replaced revision {} by {}, so this one "
+                                     "is not applied; check it, and repeat the command",
+                                     *expected_revision, state.policy.revision));
+        }
+        replace_policy_record(context, key, std::move(state), content, callback);
+      };
+  read_checked_versions(context, {key}, replace_record);
 }
 
 }  // namespace haul::cluster

@@ -35,6 +35,7 @@ void complete_policy_writes(Context& context, PolicyWrites selection, const Call
 
 // Returns the new revision.
 void write_policy_record(Context& context, const VersionKey& key, std::string content,
+                         std::optional<std::uint64_t> expected_revision,
                          Callback<std::uint64_t> callback);
 // The same after `old_state` was read. It outranks no change that has started since that read.
 void replace_policy_record(Context& context, const VersionKey& key, UploadState old_state,
