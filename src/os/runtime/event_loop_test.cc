@@ -125,13 +125,19 @@ TEST(WorkerPoolTest, RunsTheJobOnAWorkerAndTheCompletionOnTheLoop) {
 TEST(TurnIntervalTest, LimitsTheRateOfTurns) {
   EventLoop loop;
   int turn_count = 0;
-  const auto timer = loop.add_timer(100us, [&](TimePoint) { ++turn_count; });
+  TimePoint last_time;
+  Duration shortest_delay = 1h;
+  const auto timer = loop.add_timer(100us, [&](TimePoint now) {
+    if (++turn_count > 40) shortest_delay = std::min(shortest_delay, now - last_time);
+    last_time = now;
+  });
   set_min_turn_interval(20ms);
   const TimePoint start_time = read_clock();
   EXPECT_TRUE(loop.run_until([&] { return turn_count >= 62; }, start_time + 30s));
   set_min_turn_interval(0ms);
   // 30 turns follow the burst. One that takes 15 ms by itself is not delayed.
   EXPECT_GE(read_clock() - start_time, 28 * 15ms);
+  EXPECT_LT(shortest_delay, 40ms);
 }
 
 TEST(TurnIntervalTest, DoesNotDelayABurstOfTurns) {
