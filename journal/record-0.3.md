@@ -1,10 +1,84 @@
 # The record of 0.3 against its promises
 
 **Problem.** The records of 0.2 covered none of the operations that 0.3 adds, and never checked P2's 2 s, P3, P6 or P9.
-These checks were written from the brief and the manual, without the code. They extend three tools:
+These checks were written from the brief and the manual by someone who wrote none of the product. They extend three tools:
 
 | Tool | Set-up |
 |---|---|
-| `tests/fault_record/record_history.py` | One to six servers on loop disks, with about 12 to 25 concurrent clients, under 25 kinds of faults, often two at once |
+| [`record_history.py`](../tests/fault_record/README.md) | One to six servers on loop disks, and 12 or more concurrent clients. Most runs have two faults at once |
 | `scripts/run_audit.py`, `run_outage_audit.py` | The [shift change](audit.md), and twelve servers that lose a zone and one more |
 | `scripts/run_transport_audit.py` | Real packets: failing paths, joins in a capture, and cells shared with the kernel's flows |
+
+## Runs
+
+Twenty histories of up to 240 s had **1,592 faults** of 30 kinds, 7,730 `send`s, 5,063 files of an agent and 35,555 `get`s. The most frequent faults
+were kills (217), pauses (200), power losses (196), partitions (172), an agent's kills and reloads (164), cut links (143), wiped disks (107), archive
+outages (98) and restored backups (60). The builds were b9858b2d and one of about cd2137f3, both before the release's last fixes.
+The machine had 24 processors for this and other work, at a load average of 90 to 360. Only P2, P6 and one overload run had eight of their own.
+
+**No confirmed byte was lost, and no answer was wrong.** Two uploads resumed below their committed offset; see the findings.
+
+| Promise | Check | Faults | Result |
+|---|---|---|---|
+| P1: exactly the sent bytes | Each download is recomputed from its seed; the audit adds rewriting paths | 1,592 | Holds |
+| P2: 2 s after a path fails | Growth of the server's prefix, on 72 uploads by `send` and the agent. All paths but one fail four times, behind ten kinds of middlebox | 459 outages | Holds; the longest gaps of three runs were 1.79, 1.53 and 1.19 s |
+| P3: no bad join attaches | Tokens and HMACs are recomputed from a capture | 8 restarts | Holds for 72,679 unknown tokens, 29,221 joins without a valid HMAC, 162 from a denied prefix and 175 beyond `max_subflows`; 933 valid joins attached |
+| P4: saved means durable | No later answer shows less than a reported offset | 1,592 | Holds |
+| P4: resumes at that offset | The first offset of each `send` | 1,592 | **Findings 1 and 2** |
+| P5: explicit failure | No `send` is silent for 68 s; the audit cuts every link | 1,592, and 90 s without links | Holds; exit code 75 after 61.0 to 61.2 s |
+| P6: one share of a cell | Median of ten uploads beside three flows of the kernel | None | CUBIC 1.01, Reno 1.03, BBR 0.88, options stripped 1.11; **finding 3** |
+| P7: no loss or wrong answer | Absence, latest version, listings and their agreement afterwards | 1,592 | Holds |
+| P8: deletion needs evidence | A file that the agent deleted is readable; each absence has an order or a rule; copies on the disks | 1,592; disks 121 | Holds |
+| P9: one failure stops no other | Three files, an object, an event, a link and two trucks fail throughout. Others may take 15 s without a server's fault | 73 | Holds; saved within 3.4 s, exported within 10.5 s and posted within 11.1 s, faults included |
+| Holds | No deletion between `hold add` and the release; its counts; `hold list`; the same after a rebuild | 1,076 | Holds for 276 holds, of which 55 met a deletion in progress |
+| Retention | Nothing goes before its age, without its rule, or after the rules have ended. Expired files and their objects go, and stay gone | 1,076 | Holds |
+| `list --cursor-file` | No completion is missed or repeated | 1,076 | Holds |
+| Catalog segments | All checks above with a `catalog_delay` of 2 s | 850 | Finding 1 |
+| Archive commits | The same with files of 9 to 36 MiB, 29 wiped entry servers and archive outages | 447 | Finding 2 |
+| `archive verify` | Names no object of an intact archive, and exactly the deleted one | 1,303 | Holds: 92 passes, 11 losses named |
+| `archive move` | The five steps, the former archive's deletion, and all checks above | 119 | Holds for 3 moves |
+| Upgrade from 0.2.1 | All servers under load, one killed just after its start. The old agent and half of the `send`s continue | 175 | Holds |
+| Waiting under overload | All checks above while up to 1,088 trucks wait; the waits end | 15 | Holds; no file of the load failed. **Finding 4** |
+| A zone and one more server | Every agent saves again within 30 s | 1 | Holds: median 12.8 s, at most 29.5 s |
+| Ranges, webhook, refusals, requests, configurations, revocation, lost objects, rebuild | `check_probes.py` | 95 | Holds |
+
+**Tampering.** `check_rules.py` alters a correct entry for each of 79 rules, and 75 were reported. The other four belong to `--faults outage` and
+to the filled disks of `--probes` without an archive, which did not run. Each check of the audits reported its tampered record. P2's is a real
+upload whose only path fails for 2.1 s.
+
+## Findings
+
+1. **One slow read of a segment makes `send` repeat saved files.** An upload waits 1 s for a segment. After one timeout the server skips every
+   upload's lookup for 5 s, and opens those versions as empty. With the archive stopped for 1.5 s, another truck then sent a saved 20 MiB file again in 3 of 3
+   runs, and in 0 of 2 without the stall. That probably explains two resends in the records, one of them before the counted runs. A first script showed
+   nothing, because the servers had cached the segment.
+2. **One upload resumed at 3,966,720 after a chunk had committed 8,412,992.** Its entry server was wiped, a handoff ran and another server lost power,
+   so the guarantees' condition for two replicas down probably applies. Eleven attempts to repeat it failed, and the cause is not traced.
+3. **P6 depends on the host.** With 14 uploads on eight processors instead of 7, the emulator was up to 89 ms late, and the shares were 1.22 beside CUBIC
+   and 0.39 beside BBR, both outside their targets. The audit runs 7.
+4. **A starved host admits no trucks.** At a load average of 300, two overload runs saved no file of their 1,500 trucks, and once 1,000 trucks did not
+   connect within 60 s. Handshake threads yield to all others, which probably explains it. The recorded clients' answers stayed right.
+
+## The checker's mistakes
+
+| Report | Cause | Change |
+|---|---|---|
+| A prefix was unavailable after the faults | Undiscovered damage, beside a repaired copy (invariant 7). The saved disks served it afterwards | Reads find the damage before the final ones |
+| A repair did not finish in 60 s | The second thread of faults kept restarting it; or 2,100 copies were still pending, and later done | Faults pause meanwhile, and a repair fails once its count stops falling |
+| The cursor missed a completion | With one disk full and a server cut off, `list` shows `one copy`; the next call printed it | A call during a disk's fault may print it later |
+| No record was cataloged after an upgrade or a move | That waits for a verification, which needs every member | Faults pause after 40 s of a verification |
+| Faults that did nothing were counted | `membership` without etcd, `missing_archive` without an archive | They are not drawn |
+
+The shift change passed with `--export`, and so did its `upgrade` scenario at a load average of 100 to 200. At 360 that scenario failed three checks: a stalled server made
+two replicas unavailable, so three files became second versions, as the guarantees allow, four were late, and four commands got exit code 75.
+
+## Promises that no record checked
+
+- **Scale:** 9,000 joins a second against 200,000 connections, and every limit on memory, connections and counts.
+- **Transport:** Linux as a peer, IPv6, interface changes, and `Stream` and `pipe`. The 700 ms path is only in `record_transport.py`, which did not run again.
+- **Overload:** that urgent files pass the queue, the length of a round, and the limit `server` in the agent's status.
+- **Deletion:** holds by time range, Object Lock, `--keep-exported`, `erase --before`, ages of days, the 30 days for erased names, and `--accept-loss`.
+- **Restores** of more than one replica at once, other than from empty disks; of an agent's state; and `cluster remove --lost`.
+- **Agent:** quotas, link rules, priorities, expendable files, `copytruncate` and gap records, `submit`, `drain` and `haul log`.
+- **Fleet and security:** labels, selectors, staged configurations, renewal, rotation of the authority, the dispatcher's role and the console.
+- **Others:** `get --follow` and `--output-dir`, removal events, the library, the packages, and data of releases before 0.2.1.

@@ -15,7 +15,7 @@ from harness import REPOSITORY_ROOT, Testbed
 MAX_GAP_S = 2
 FAILOVER_WORKLOAD_COUNT = 12
 FIRST_INTERVAL_S, INTERVAL_S, INTERVAL_COUNT = 3, 4.5, 4
-JOB_COUNT = 14
+JOB_COUNT = 7
 CONTROL_NAME = "all_paths_fail"
 MIDDLEBOXES: list[Entry] = [
     {"type": "strip_options"}, {"type": "strip_options", "scope": "data"}, {"type": "nat"},
