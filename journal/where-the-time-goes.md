@@ -80,7 +80,7 @@ The trucks' own records of these runs were lost, since I released the machines a
 ### What stands in the way
 
 - **Admission does not see a full link.** At most 485 of 93,500 trucks were told to wait in the samples that I read, since the processors had spare time.
-  [Three controllers](bugs/saturated_server_link_collapses_throughput.md) gave no reliable gain on one machine.
+  [Three controllers](bugs/saturated_server_link_collapses_throughput.md) gave no reliable gain on one machine. The [pipeline limit](pipeline-limit.md) came after these runs.
 - **Small files wait behind the bulk** of other trucks, and trucks stay with a starved entry server.
 - **Two of three bytes on that link are replicas.** [Archive commits](archive-commits.md) remove them, and were not run at this size, since the sinks would then carry the bytes.
 - **This network's cost is per packet, on one thread.** The target's byte rate needs real network interfaces, and a generator below today's 7 cores per Gbit/s.

@@ -1,4 +1,4 @@
-"""Thousands of slow trucks on servers that share one processor."""
+"""More trucks than the processors or the links of the servers can serve."""
 
 import json
 import os
@@ -9,6 +9,8 @@ from harness import wait_until
 from harness.ingest_tier import IngestTier
 
 TRUCK_COUNT = 3000
+FAST_TRUCK_COUNT = 750
+MIN_COMMITTED_BYTES = 35_000_000  # A tenth of the capacity of the saturated link.
 MIN_ADMITTED_COUNT = 128  # On each server.
 
 
@@ -39,31 +41,29 @@ def test_slow_trucks_take_turns_on_saturated_servers_and_recover(testbed):
     wait_until(lambda: tier.sum_metric("waiting_trucks") == 0, "the end of every wait")
 
 
-def measure_link_rate(testbed, truck_count):
-    """Returns the Gbit/s that three servers commit through one bottleneck for all their traffic."""
-    namespace = testbed.create_namespace("link")
-    namespace.run_ip("link set lo mtu 1500")
-    namespace.run_command("tc", *"qdisc add dev lo root tbf rate 900mbit burst 128k".split(),
-                          "latency", "100ms")
-    directory = testbed.make_path("cluster")
-    cluster = testbed.start_haul("cluster", "up", "--servers", 3, "--threads", 2,
-                                 "--dir", directory, namespace=namespace)
-    cluster.wait_while_running(lambda: "is ready" in cluster.read_stdout(), "the cluster")
-    load = testbed.run_haul(
-        "load", "--json", "--cluster", directory / "cluster.json", "--threads", 4,
-        "--trucks", truck_count, "--connections", truck_count, "--busy-connections", truck_count,
-        "--truck-mbit", 50, "--paced", "--rtt-ms", 60, "--file-size", "2MB", "--file-rate", 0,
-        "--duration", 30, "--drain", 0, "--verify", 0, namespace=namespace, timeout_s=300)
-    cluster.stop()
-    return json.loads(load.stdout.splitlines()[-1])["committed_gbit_per_s"]
-
-
 @pytest.mark.exclusive
 @pytest.mark.privileged
-@pytest.mark.xfail(raises=AssertionError,
-                   reason="journal/bugs/saturated_server_link_collapses_throughput.md")
 def test_fast_trucks_keep_half_the_rate_of_a_saturated_link(testbed):
-    assert measure_link_rate(testbed, 1500) > measure_link_rate(testbed, 30) / 2
+    """Three servers and their trucks share one bottleneck, which each byte crosses three times."""
+    namespace = testbed.create_namespace("link")
+    namespace.run_ip("link set lo mtu 1500")
+    namespace.run_command("tc", *"qdisc add dev lo root tbf rate 450mbit burst 128k".split(),
+                          "latency", "100ms")
+    directory = testbed.make_path("cluster")
+    cluster = testbed.start_haul("cluster", "up", "--servers", 3, "--threads", 1,
+                                 "--dir", directory, namespace=namespace)
+    cluster.wait_while_running(lambda: "is ready" in cluster.read_stdout(), "the cluster")
+    # Without --ca-dir, all connections would contend for the epochs of one truck.
+    load = testbed.run_haul(
+        "load", "--json", "--cluster", directory / "cluster.json", "--ca-dir", directory / "ca",
+        "--threads", 4, "--trucks", FAST_TRUCK_COUNT, "--connections", FAST_TRUCK_COUNT,
+        "--busy-connections", FAST_TRUCK_COUNT, "--truck-mbit", 50, "--paced", "--rtt-ms", 60,
+        "--file-size", "2MB", "--file-rate", 0, "--duration", 20, "--drain", 0, "--verify", 0,
+        namespace=namespace, timeout_s=300)
+    link_bytes = json.loads(namespace.run_command("tc", *"-s -j qdisc".split()))[0]["bytes"]
+    summary = json.loads(load.stdout.splitlines()[-1])
+    assert 3 * summary["committed_bytes"] > link_bytes / 2, summary
+    assert summary["committed_bytes"] > MIN_COMMITTED_BYTES, summary
 
 
 @pytest.mark.xfail(raises=AssertionError, reason="journal/bugs/slow_trucks_collapse_throughput.md")

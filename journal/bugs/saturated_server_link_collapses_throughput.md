@@ -1,4 +1,4 @@
-# Fast trucks collapse the throughput of a saturated server link (open)
+# Fast trucks collapse the throughput of a saturated server link
 
 **Found by** the full-size run of the fleet, whose servers' links carried both the trucks and the replication.
 
@@ -17,7 +17,10 @@ so each variant needed a way back.
 | Decrease to an eighth of the pools, and undo that only if the rate has halved | 156 | A starved pool has no commit, so it gave no sample, and the limit grew back |
 | Also count the gap at the end of a slice | 89 | With 65 pools on each server the rate stayed at 50 to 130, although 67 that never change reach 252 |
 
-None was kept. The last row suggests that each new slice starts with a burst at an outdated rate; that was not traced. The next attempt should bound the sum of the receive windows,
-which acts within a round trip, and use admission only for the trucks that get no window.
+None was kept. The last row suggests that each new slice starts with a burst at an outdated rate; that was not traced.
+
+**Wrong test.** All the figures above come from connections that shared one truck's name, and so contended for its epochs. Distinct trucks collapse too, to 54 Mbit/s.
+
+**Fix.** Each pool gets [a share of the bytes that may await a commit](../pipeline-limit.md).
 
 **Test.** `tests/test_overload.py::test_fast_trucks_keep_half_the_rate_of_a_saturated_link`.

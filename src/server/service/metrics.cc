@@ -225,6 +225,9 @@ void add_upload_metrics(const upload::UploadCounters& upload, MetricSet& metrics
               upload.waiting_pool_count);
   metrics.add("admitted_trucks_limit", "Connection pools that may send at once.",
               upload.admitted_pool_limit);
+  metrics.add("pipeline_limit_bytes",
+              "Bytes that may await a commit while the peer links are saturated; otherwise 0.",
+              upload.pipeline_limit_bytes);
   metrics.add("preemptions_total", "Time slices that were ended for other trucks.",
               upload.preemption_count);
   for (const auto& [event, count] : {std::pair("opened", upload.opened_upload_count),

@@ -449,6 +449,15 @@ void Connection::close_write() {
 
 void Connection::consume(std::size_t size) {
   protocol_.receiver.consume(size);
+  request_window_update();
+}
+
+void Connection::set_receive_limit(std::optional<std::uint32_t> size) {
+  protocol_.receiver.set_receive_limit(size.value_or(UINT32_MAX));
+  request_window_update();
+}
+
+void Connection::request_window_update() {
   if (!protocol_.receiver.get_buffer().is_window_update_due()) return;
   for (const auto& subflow : protocol_.subflows) {
     if (subflow->is_working()) subflow->flow.get_receiver().request_ack();

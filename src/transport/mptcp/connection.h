@@ -36,6 +36,7 @@ class Connection final : public Stream, public TimerWheel::Timer {
   void request_turn();
   // For an expired timer, which often concerns only a delayed ACK.
   void request_ack_turn();
+  void request_window_update();
   // Released, closed and in no queue.
   [[nodiscard]] bool can_be_destroyed() const;
   // The received bytes in memory, if the reader needs more before it can consume any; otherwise 0.
@@ -113,6 +114,7 @@ class Connection final : public Stream, public TimerWheel::Timer {
                             const std::shared_ptr<congestion::Group>& group) override;
   void abort() override;
   void set_interface_policy(InterfacePolicy policy) override;
+  void set_receive_limit(std::optional<std::uint32_t> size) override;
   void request_ack() override;
   void set_idle(bool is_idle) override;
   void allow_deferred_acks(bool is_allowed) override {

@@ -45,6 +45,7 @@ class DataReceiver {
   [[nodiscard]] const ReceiveBuffer& get_buffer() const { return buffer_; }
   [[nodiscard]] bool has_peer_finished() const { return fin_offset_ == get_received_offset(); }
   void set_read_threshold(std::uint32_t size) { read_threshold_ = size; }
+  void set_receive_limit(std::uint32_t size) { buffer_.set_receive_limit(size); }
   void consume(std::size_t size) { buffer_.consume(size); }
 
  private:

@@ -45,6 +45,25 @@ TEST(ReceiveBufferTest, WindowsOfManyBusyConnectionsFitTheBudget) {
   EXPECT_GT(buffers[0]->advertise_window(), 7 * kMebibyte);
 }
 
+TEST(ReceiveBufferTest, AReceiveLimitClosesTheWindowUntilAReadOrItsEnd) {
+  MemoryBudget budget{.limit = kGibibyte};
+  ReceiveBuffer buffer(kMebibyte, budget);
+  ASSERT_EQ(buffer.advertise_window(), kMebibyte);
+  buffer.set_receive_limit(64 * kKibibyte);
+  EXPECT_EQ(buffer.advertise_window(), 64 * kKibibyte);
+  EXPECT_TRUE(buffer.is_in_window({0, kMebibyte}));
+  buffer.insert(0, Buffer(96 * kKibibyte));
+  EXPECT_EQ(buffer.advertise_window(), 0U);
+  buffer.consume(32 * kKibibyte);
+  EXPECT_FALSE(buffer.is_window_update_due());
+  buffer.consume(16 * kKibibyte);
+  EXPECT_TRUE(buffer.is_window_update_due());
+  EXPECT_EQ(buffer.advertise_window(), 16 * kKibibyte);
+  EXPECT_FALSE(buffer.is_window_update_due());
+  buffer.set_receive_limit(UINT32_MAX);
+  EXPECT_TRUE(buffer.is_window_update_due());
+}
+
 TEST(ReceiveBufferProperty, DeliversTheFirstCopyOfEachByteInOrder) {
   for (std::uint64_t seed = 0; seed < kSeedCount; ++seed) {
     SeededRandom random(seed);

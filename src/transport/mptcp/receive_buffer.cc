@@ -194,17 +194,24 @@ std::uint64_t ReceiveBuffer::get_possible_window_end() const {
   return std::max(window_end_, read_offset_ + size);
 }
 
+std::uint64_t ReceiveBuffer::apply_receive_limit(std::uint64_t window_end) const {
+  const std::uint64_t limit = std::max<std::uint64_t>(receive_limit_, kMinWindowSize);
+  return std::clamp(read_offset_ + limit, received_offset_, window_end);
+}
+
 std::uint64_t ReceiveBuffer::advertise_window() {
   window_end_ = get_possible_window_end();
+  limited_window_end_ = apply_receive_limit(window_end_);
   // The window scale would round a smaller limit down to zero.
   const std::size_t limit = std::max(budget_.max_window_size, capacity_ / (UINT16_MAX / 2));
-  return std::min<std::uint64_t>(window_end_ - received_offset_, limit);
+  return std::min<std::uint64_t>(limited_window_end_ - received_offset_, limit);
 }
 
 bool ReceiveBuffer::is_window_update_due() const {
-  const std::uint64_t growth = get_possible_window_end() - window_end_;
-  return growth >=
-         std::max(window_end_ - received_offset_, std::min(capacity_, kMinWindowSize) / 4);
+  const std::uint64_t end = std::max(limited_window_end_, received_offset_);
+  const std::uint64_t min_growth =
+      std::max(end - received_offset_, std::min(capacity_, kMinWindowSize) / 4);
+  return apply_receive_limit(get_possible_window_end()) >= end + min_growth;
 }
 
 }  // namespace haul::mptcp

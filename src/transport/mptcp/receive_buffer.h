@@ -57,7 +57,9 @@ class ReceiveBuffer {
   [[nodiscard]] Bytes peek(std::size_t offset) const;
   void consume(std::size_t size);
 
-  // The window from the received offset. Its right edge never moves left.
+  // See Stream::set_receive_limit().
+  void set_receive_limit(std::uint32_t size) { receive_limit_ = size; }
+  // The window from the received offset. Only a limit moves its right edge left.
   std::uint64_t advertise_window();
   [[nodiscard]] bool is_window_update_due() const;
 
@@ -82,6 +84,7 @@ class ReceiveBuffer {
   void release_first_chunk();
   void set_empty(bool is_empty);
   [[nodiscard]] std::uint64_t get_possible_window_end() const;
+  [[nodiscard]] std::uint64_t apply_receive_limit(std::uint64_t window_end) const;
 
   MemoryBudget& budget_;
   std::size_t capacity_;
@@ -90,8 +93,10 @@ class ReceiveBuffer {
   std::uint64_t read_offset_ = 0;
   std::uint64_t received_offset_ = 0;
   std::uint64_t window_end_;
+  std::uint64_t limited_window_end_ = window_end_;  // As last advertised.
   std::uint64_t progress_number_ = 0;
   std::uint32_t held_size_ = 0;
+  std::uint32_t receive_limit_ = UINT32_MAX;
   bool is_empty_ = true;
 };
 

@@ -122,6 +122,9 @@ class Stream : public ByteStream {
   // Caps the unsent bytes that the capacity allows, for data that may become useless while it
   // waits.
   virtual void set_backlog_limit(std::optional<std::uint32_t> /*size*/) {}
+  // Caps the unread bytes plus the window that each subflow is offered. Bytes within an earlier
+  // window are still accepted.
+  virtual void set_receive_limit(std::optional<std::uint32_t> /*size*/) {}
 
   // Couples an accepted stream with the others in `group`. Its subflows restart from the initial
   // window.

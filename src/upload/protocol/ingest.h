@@ -10,6 +10,7 @@
 #include <vector>
 
 #include "base/address.h"
+#include "base/time.h"
 #include "upload/protocol/labels.h"
 #include "upload/protocol/version.h"
 
@@ -142,6 +143,7 @@ struct FailedReply {
 // Flow control: `byte_count` more appended bytes have left memory. Also sent after a writer ends.
 struct ReleasedReply {
   std::uint64_t byte_count = 0;
+  Duration peer_delay{};  // Until the fastest other replica acknowledges a frame.
 };
 
 struct IngestReply {

@@ -61,13 +61,16 @@ class AdmissionQueue {
                   bool is_file_small = false);
   void remove_member(Member& member);
   void record_input_delay(Duration delay) { limit_.record_input_delay(delay); }
-  // As many pools as the memory allows.
+  // As many pools as the memory and the PipelineLimit allow.
   void set_max_pool_count(std::size_t count) { max_pool_count_ = count; }
 
   void process(TimePoint now);
   [[nodiscard]] TimePoint get_next_deadline() const;
 
   [[nodiscard]] bool is_overloaded() const { return limit_.is_overloaded(interval_start_time_); }
+  [[nodiscard]] std::size_t get_sending_count() const {
+    return admitted_.size() + bypassing_.size();
+  }
   [[nodiscard]] std::size_t get_waiting_count() const { return waiting_.size(); }
   [[nodiscard]] std::uint64_t get_preemption_count() const { return preemption_count_; }
   [[nodiscard]] std::size_t get_pool_limit() const;
@@ -77,9 +80,6 @@ class AdmissionQueue {
   using NewcomerRank = std::pair<bool, Position>;
   using BypassRank = std::pair<Priority, Position>;
 
-  [[nodiscard]] std::size_t get_sending_count() const {
-    return admitted_.size() + bypassing_.size();
-  }
   void admit_member(TimePoint now, Member& member);
   void enqueue_member(TimePoint now, Member& member);
   void dequeue_member(const Member& member);

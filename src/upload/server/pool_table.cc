@@ -16,9 +16,7 @@ class PoolTable::Implementation {
  public:
   Implementation(ServerConfig config, RandomSource& random, ingest::IngestRequestSink request_sink,
                  SessionOutputSink output_sink)
-      : context_{std::move(config), random, std::move(request_sink), std::move(output_sink)} {
-    context_.admission.set_max_pool_count(context_.config.max_admitted_pool_count);
-  }
+      : context_{std::move(config), random, std::move(request_sink), std::move(output_sink)} {}
 
   void queue_input(SessionInput input) { inputs_.push_back(std::move(input)); }
   void queue_reply(ingest::IngestReply reply) { replies_.push_back(std::move(reply)); }
@@ -52,6 +50,7 @@ class PoolTable::Implementation {
       dispatch_input(now, lingering_sessions_.front().session_id, SessionEnd{});
     }
     close_idle_uploads(now);
+    apply_pool_limits(now);
     context_.admission.process(now);
     poll_draining_pools(now);
     // A pool that applies its admission may change another.
@@ -75,6 +74,7 @@ class PoolTable::Implementation {
     counters.waiting_pool_count = context_.admission.get_waiting_count();
     if (counters.waiting_pool_count > 0) counters.open_upload_count += count_deferred_uploads();
     counters.admitted_pool_limit = context_.admission.get_pool_limit();
+    counters.pipeline_limit_bytes = context_.pipeline.get_total_size();
     counters.preemption_count = context_.admission.get_preemption_count();
     return counters;
   }
@@ -167,6 +167,14 @@ class PoolTable::Implementation {
     return count;
   }
 
+  void apply_pool_limits(TimePoint now) {
+    context_.pipeline.update_limit(now, context_.admission.get_sending_count(),
+                                   context_.admission.get_waiting_count());
+    context_.admission.set_max_pool_count(std::min(
+        context_.config.max_admitted_pool_count,
+        std::max(context_.pipeline.get_max_pool_count(), context_.config.min_admitted_pool_count)));
+  }
+
   void poll_draining_pools(TimePoint now) {
     if (now < drain_poll_time_) return;
     drain_poll_time_ = now + kDrainPollInterval;
@@ -216,7 +224,7 @@ void PoolTable::record_input_delay(Duration delay) {
 }
 
 void PoolTable::set_memory_limits(std::size_t max_pool_count, std::size_t max_reassembly_bytes) {
-  implementation_->get_context().admission.set_max_pool_count(max_pool_count);
+  implementation_->get_context().config.max_admitted_pool_count = max_pool_count;
   implementation_->get_context().budget.capacity = max_reassembly_bytes;
 }
 

@@ -103,6 +103,7 @@ struct UploadCounters {
   std::uint64_t reassembly_bytes = 0;
   std::uint64_t waiting_pool_count = 0;
   std::uint64_t admitted_pool_limit = 0;
+  std::uint64_t pipeline_limit_bytes = 0;
   // Totals.
   std::uint64_t opened_upload_count = 0;
   std::uint64_t completed_upload_count = 0;

@@ -132,6 +132,7 @@ void ServerPool::handle_reply(TimePoint now, const ingest::IngestReply& reply) {
     HAUL_CHECK(released->byte_count <= writer.unreleased_bytes);
     writer.unreleased_bytes -= released->byte_count;
     unreleased_bytes_ -= released->byte_count;
+    context_.pipeline.record_release(released->byte_count, released->peer_delay);
     if (writer.is_ended && writer.unreleased_bytes == 0) context_.writers.erase(reply.writer_id);
     return;
   }
@@ -355,6 +356,7 @@ void ServerPool::flush_outputs(TimePoint now) {
     output.has_handles = session.handle_count > 0;
     output.is_striped = sessions_.size() > 1;
     output.storage_wait_time = storage_wait_time_;
+    output.pipeline_share = compute_session_share();
     const std::uint32_t credit = compute_open_credit();
     if (std::exchange(session.open_credit, credit) != credit) {
       append_frame(output.frames, OpenCredit{credit});

@@ -12,6 +12,7 @@
 #include "base/ring_queue.h"
 #include "upload/server/admission_queue.h"
 #include "upload/server/deferred_opens.h"
+#include "upload/server/pipeline_limit.h"
 #include "upload/server/server_config.h"
 #include "upload/server/server_upload.h"
 #include "upload/server/session_messages.h"
@@ -36,6 +37,7 @@ struct PoolContext {
   SessionOutputSink output_sink;
   CreditBudget budget{config.max_reassembly_bytes};
   AdmissionQueue admission{config.min_admitted_pool_count};
+  PipelineLimit pipeline;
   UploadCounters counters;
   std::size_t active_truck_count = 0;  // Those with an open handle.
   ingest::WriterId last_writer_id = ingest::WriterId{config.shard_index}
@@ -135,6 +137,7 @@ class ServerPool final : public std::enable_shared_from_this<ServerPool>,
   [[nodiscard]] std::optional<Priority> find_highest_priority() const;
   [[nodiscard]] bool must_wait(const Entry& entry) const;
   void apply_admission(TimePoint now);
+  [[nodiscard]] std::optional<std::uint32_t> compute_session_share() const;
 
   void mark_changed();
   Session& get_session(SessionId id);

@@ -90,6 +90,21 @@ void ServerPool::apply_admission(TimePoint now) {
   }
 }
 
+// A small or urgent file passes without waiting for a commit.
+std::optional<std::uint32_t> ServerPool::compute_session_share() const {
+  const std::optional<std::uint64_t> pool_share = context_.pipeline.get_pool_share();
+  if (!pool_share) return std::nullopt;
+  std::uint64_t share = *pool_share / sessions_.size();
+  for (const auto& [handle, entry] : entries_) {
+    const std::uint64_t size = entry->upload.get_expected_size();
+    if (entry->priority > 0)
+      share = std::max(share, *pool_share + kMaxSmallFileSize);
+    else if (size <= kMaxSmallFileSize)
+      share = std::max(share, *pool_share + size);
+  }
+  return static_cast<std::uint32_t>(share);
+}
+
 void ServerPool::poll_draining_uploads(TimePoint now) {
   is_draining_ = false;
   std::vector<Handle> drained_handles;

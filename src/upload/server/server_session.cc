@@ -182,13 +182,15 @@ Expected<> ServerSession::check_peer() const {
 
 bool ServerSession::is_blocked() const {
   return unreleased_bytes_ >= shard_.config.max_session_unreleased_bytes ||
+         (pipeline_share_ && unreleased_bytes_ >= *pipeline_share_) ||
          small_message_count_ >= kMaxSmallMessageCount || shard_.is_memory_exhausted();
 }
 
 bool ServerSession::read_records(TimePoint now) {
   SharedBytes plaintext = std::exchange(unparsed_plaintext_, {});
   if (plaintext.view.empty()) {
-    const std::size_t capacity = std::min(tls_.get_readable_size_bound(), kMaxReadSize);
+    std::size_t capacity = std::min(tls_.get_readable_size_bound(), kMaxReadSize);
+    if (pipeline_share_) capacity = std::min(capacity, tls::kMaxRecordSize);
     if (capacity == 0) return false;
     const auto buffer = std::make_shared_for_overwrite<std::uint8_t[]>(capacity);
     plaintext = {buffer, {buffer.get(), tls_.read({buffer.get(), capacity})}};
@@ -384,6 +386,10 @@ void ServerSession::handle_output(TimePoint now, const SessionOutput& output) {
   has_handles_ = output.has_handles;
   had_handles_ |= has_handles_;
   storage_wait_time_ = output.storage_wait_time;
+  if (std::exchange(pipeline_share_, output.pipeline_share) != output.pipeline_share) {
+    stream_->set_receive_limit(pipeline_share_ ? std::optional(*pipeline_share_ / 2)
+                                               : std::nullopt);
+  }
   // The first receipt of a striped pool does not wait for a timer of the longer interval.
   is_progress_due_ |=
       output.is_receipt_urgent || receipts_.is_due() ||

@@ -139,6 +139,7 @@ class ServerSession final : private mptcp::StreamObserver {
   TimePoint incomplete_time_ = kNever;  // Since when a message before the Hello has lacked bytes.
   TimePoint block_time_ = kNever;       // Since when flow control has prevented every read.
   TimePoint next_report_time_ = TimePoint::min();
+  std::optional<std::uint32_t> pipeline_share_;
   std::uint32_t deferred_size_ = 0;  // Of the unread records whose headers defer_read() has seen.
   std::uint32_t deferred_output_size_ = 0;  // Of `output_`: commits that wait for a receipt.
   std::uint32_t small_message_count_ = 0;   // Since the last progress timer.

@@ -47,6 +47,7 @@ class ServerUpload {
   [[nodiscard]] bool is_waiting_for_storage() const;
   // It is open, and its Seal has not taken effect.
   [[nodiscard]] bool is_receiving() const { return state_ == State::kOpen && !is_seal_forwarded_; }
+  [[nodiscard]] std::uint64_t get_expected_size() const { return expected_size_; }
   [[nodiscard]] bool has_expected_size() const {
     return get_window().prefix_size == expected_size_;
   }

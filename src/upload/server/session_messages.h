@@ -62,8 +62,9 @@ struct SessionOutput {
 
   // The present state.
   bool has_handles = false;
-  bool is_striped = false;               // The pool has other connections.
-  TimePoint storage_wait_time = kNever;  // Since when the pool has waited for its storage.
+  bool is_striped = false;                      // The pool has other connections.
+  TimePoint storage_wait_time = kNever;         // Since when the pool has waited for its storage.
+  std::optional<std::uint32_t> pipeline_share;  // See PipelineLimit.
 };
 
 using SessionInputSink = std::function<void(SessionInput)>;

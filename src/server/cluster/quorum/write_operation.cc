@@ -1,5 +1,7 @@
 #include "server/cluster/quorum/write_operation.h"
 
+#include <span>
+
 #include "base/prefetch.h"
 #include "server/cluster/core/wall_clocks.h"
 #include "server/cluster/quorum/map_confirmation.h"
@@ -36,6 +38,18 @@ bool are_two_sources_briefly_silent(const Context& context, const VersionKey& ke
                return context.is_silent(server) &&
                       context.links.find_link(server)->get_silence(context.now) < kDepartedSilence;
              }) >= 2;
+}
+
+// A commit awaits only the fastest other replica.
+Duration find_peer_delay(const Context& context, std::span<const WriteFollower> followers) {
+  std::optional<Duration> min_delay;
+  for (const WriteFollower& follower : followers) {
+    const PeerLink* link = context.links.find_link(follower.get_server());
+    const std::optional<Duration> delay =
+        link != nullptr ? link->get_delay(context.now) : std::nullopt;
+    if (delay) min_delay = std::min(*delay, min_delay.value_or(*delay));
+  }
+  return min_delay.value_or(0s);
 }
 
 }  // namespace
@@ -600,7 +614,8 @@ void WriteOperation::start_draining() {
 
 void WriteOperation::report_releases() {
   if (const std::uint64_t byte_count = stream_.window.take_released_bytes(); byte_count > 0) {
-    resources_.reply_sink({writer_id_, ingest::ReleasedReply{byte_count}});
+    resources_.reply_sink(
+        {writer_id_, ingest::ReleasedReply{byte_count, find_peer_delay(context_, followers_)}});
   }
 }
 

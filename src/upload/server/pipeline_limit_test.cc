@@ -1,0 +1,117 @@
+#include "upload/server/pipeline_limit.h"
+
+#include <gtest/gtest.h>
+
+#include <algorithm>
+#include <array>
+
+#include "upload/server/pool_table.h"
+
+namespace haul::upload {
+namespace {
+
+constexpr Duration kStep = 100ms;
+constexpr double kLinkRate = 12e6;
+
+class PipelineLimitTest : public testing::Test {
+ protected:
+  void run_with_delay(Duration duration, Duration peer_delay, std::size_t pool_count = 100) {
+    for (const TimePoint end_time = now_ + duration; now_ < end_time; now_ += kStep) {
+      limit_.record_release(kMebibyte, peer_delay);
+      limit_.update_limit(now_, pool_count, 0);
+    }
+  }
+
+  // The pools send `used_fraction` of their shares. Those bytes wait 500 ms for their batches, and
+  // the rest of their time in the link's queue. Returns the last delay of that queue.
+  Duration run_on_link(double used_fraction) {
+    run_with_delay(1s, 5s);
+    Duration peer_delay{};
+    for (const TimePoint end_time = now_ + 20s; now_ < end_time; now_ += kStep) {
+      const double size = used_fraction * static_cast<double>(limit_.get_total_size());
+      peer_delay = std::max<Duration>(from_seconds(size / kLinkRate) - 500ms, 0s);
+      const double rate = std::min(kLinkRate, size / 0.5);
+      limit_.record_release(static_cast<std::uint64_t>(rate * to_seconds(kStep)), peer_delay);
+      limit_.update_limit(now_, 100, 0);
+    }
+    return peer_delay;
+  }
+
+  TimePoint now_{1h};
+  PipelineLimit limit_;
+};
+
+TEST_F(PipelineLimitTest, AShortDelayOrABriefOneOrFewPoolsCauseNoLimit) {
+  run_with_delay(10s, 250ms);
+  run_with_delay(400ms, 3s);
+  EXPECT_FALSE(limit_.get_pool_share());
+  run_with_delay(10s, 3s, /*pool_count=*/7);
+  EXPECT_FALSE(limit_.get_pool_share());
+  EXPECT_EQ(limit_.get_max_pool_count(), SIZE_MAX);
+}
+
+TEST_F(PipelineLimitTest, TheLinkKeepsAShortQueue) {
+  EXPECT_NEAR(to_seconds(run_on_link(1)), 0.35, 0.1);
+}
+
+TEST_F(PipelineLimitTest, FastPoolsGetWhatSlowOnesDoNotUse) {
+  EXPECT_NEAR(to_seconds(run_on_link(0.1)), 0.35, 0.1);
+}
+
+TEST_F(PipelineLimitTest, PoolsBeyondTheUsefulSharesWait) {
+  run_with_delay(10s, 3s, /*pool_count=*/2000);
+  EXPECT_EQ(limit_.get_pool_share(), 16 * kKibibyte);
+  EXPECT_GT(limit_.get_max_pool_count(), 200U);
+  EXPECT_LT(limit_.get_max_pool_count(), 500U);
+}
+
+TEST_F(PipelineLimitTest, TheLimitEndsWithTheCongestionOrTheLastPool) {
+  run_with_delay(10s, 3s);
+  ASSERT_TRUE(limit_.get_pool_share());
+  run_with_delay(5s, 10ms);
+  EXPECT_FALSE(limit_.get_pool_share());
+  run_with_delay(1s, 3s);
+  ASSERT_TRUE(limit_.get_pool_share());
+  limit_.update_limit(now_, 0, 0);
+  EXPECT_FALSE(limit_.get_pool_share());
+}
+
+TEST(PoolPipelineTest, SmallAndUrgentFilesFitIntoTheirShares) {
+  constexpr SessionId kSmallId = 0;
+  constexpr SessionId kUrgentId = 1;
+  constexpr SessionId kBulkId = 2;
+  constexpr std::uint64_t kSmallSize = 200'000;
+  std::array<std::optional<std::uint32_t>, 8> shares;
+  std::vector<ingest::WriterId> writer_ids;
+  SeededRandom random(1);
+  PoolTable pools(
+      {}, random,
+      [&](const ingest::IngestRequest& request) {
+        if (std::holds_alternative<ingest::OpenRequest>(request.body))
+          writer_ids.push_back(request.writer_id);
+      },
+      [&](const SessionOutput& output) { shares.at(output.session_id) = output.pipeline_share; });
+  for (SessionId id = 0; id < shares.size(); ++id) {
+    Open open{.handle = 1, .name = "file", .upload_id = {1}, .ordinal = {1}};
+    open.expected_size = id == kSmallId ? kSmallSize : kGibibyte;
+    open.priority = id == kUrgentId ? 1 : 0;
+    pools.handle_input({id, SessionStart{fmt::format("truck-{}", id), id, 1}});
+    pools.handle_input({id, open});
+  }
+  TimePoint now{1h};
+  pools.process(now);
+  for (std::uint64_t offset = 0; offset < 10; ++offset) {
+    for (SessionId id = 0; id < shares.size(); ++id) {
+      pools.handle_input({id, Payload{1, offset, SharedBytes::take(Buffer(1))}});
+      pools.handle_reply({writer_ids.at(id), ingest::ReleasedReply{1, 2s}});
+    }
+    pools.process(now += kStep);
+  }
+  EXPECT_EQ(shares[kBulkId], 16 * kKibibyte);
+  EXPECT_GT(shares[kSmallId], kSmallSize);
+  EXPECT_GT(shares[kUrgentId], kSmallSize);
+  EXPECT_GT(pools.get_counters().pipeline_limit_bytes, 0U);
+}
+
+}  // namespace
+}  // namespace haul::upload
