@@ -93,3 +93,10 @@ Alternating runs, two side by side.
 
 The last two rows gain nothing. In neither did the trucks' bytes pile up before; with the short queue, losses leave a fifth of the link unused. A small file behind its own truck's large ones
 still waits for them, so the p99 of all small files in the backlog stays near 50 s.
+
+## What remains
+
+- An independent test ran 300 trucks and real senders of both releases on one link of 120 Mbit/s, also with a killed server, a paused one and commits through the archive. Every send was saved in six
+  runs, while several failed without the limit. But the trucks committed 8 to 32 of about 40 Mbit/s, and reopened 5,000 to 21,000 connections, at a load average of 200 to 300. That was not traced.
+- Time slices delay slow trucks and small files, as shown above. The likely cause for small files is that a pool with a slice in the last 15 s is no newcomer, and so waits for a whole round.
+- An urgent file behind its own truck's throttled bytes was not measured.
