@@ -64,6 +64,27 @@ A successor's copy is therefore identified by its first 256 KiB too. And two cop
 generation's own copy had identified the directory. That made a test fail in one run of six on a busy host. A successor that is not yet synced matches no copy, which can
 only save a generation twice.
 
+## Renames under a suspended agent
+
+An independent test suspended the agent over two rotations by `create` or `renamecopy`. It still had the first file open, so no generation lacked its source and nothing
+searched: the second file was missing in 5 of 5 runs, without a gap record.
+
+The generation that was last at the log's name now counts the `IN_MOVED_FROM` events of that name, until a later one has opened its source. The second event is the rename of a
+file that the agent never opened. Once its source has left the spool, that generation runs the search above, once. An overflow of the event queue counts as two events.
+The watcher drains its queue, since a successor that opened between two reads would have got the second event.
+
+- The own copy is the open source itself, or has its size and its first 256 KiB. A prefix is no proof here: a log with only its header is a prefix of the next one.
+- The search waits until the successor is synced, for at most 2 s and not at a stop, so that a third rotation does not make its copy an unread one.
+- That wait exposed a loss in the comparison with successors: a new log with only its CSV header matched the unread copy, which `renamecopy` or a late write had dated after it.
+  A copy of a successor that has a source must now be a prefix of that source. A truncation during the search can then only save a generation twice.
+- This generation continues after its search, and a restart may end it with another one. So it does need a record: `covered_copy_time_ns` in its header.
+
+| Option, not built | Why not |
+|---|---|
+| Search whenever a source leaves the spool | A walk of up to 100,000 entries at every rotation |
+| Search after a late poll | The test's suspension is about as long as one poll interval, and a loaded host would search at ordinary rotations |
+| Compare the successor's birth time with the rename's change time | A late write or an unlink moves the change time, and a logger may create its next file at any time |
+
 ## A log that the agent cannot see
 
 An unfollowed log in the spool is visible, and was only missing among the competitors. Before a copy in another directory of the spool continues a log, the spool is now
@@ -81,3 +102,5 @@ The gap record stays in every case, since the log may have had lines after its c
 
 - A copy that the agent cannot find, read or decode: no reader can search every destination and format that a script may choose.
 - The copies of a log that had no generation at the stop, or that has regrown with all captured bytes. Nothing starts a search for them.
+- The files between two renames under a suspended agent, if the directory has no inotify watch, or the agent is killed after it has stored the move and before its search.
+  Likewise if the first file was written after the second one, or after its `renamecopy` into a directory that no configuration names. These stay without a gap record.

@@ -180,6 +180,10 @@ class SpoolAgent final : public Agent {
     pipeline_->handle_change(path, is_directory);
   }
 
+  void handle_renames(const std::vector<std::string>& old_paths, bool has_lost_events) override {
+    captures_.handle_renames(old_paths, has_lost_events);
+  }
+
   void request_scan() override { pipeline_->request_scan(); }
 
   void handle_write(std::uint64_t inode) override { captures_.handle_write(inode); }

@@ -46,6 +46,8 @@ class Agent : public Task {
   // `path` was created, closed after writing, renamed or deleted, or its attributes changed. Calls
   // may be late, spurious or missing; scans find the rest.
   virtual void handle_change(const std::string& path, bool is_directory) = 0;
+  // One of `old_paths` for each rename. If `has_lost_events`, any other file may have been renamed.
+  virtual void handle_renames(const std::vector<std::string>& old_paths, bool has_lost_events) = 0;
   virtual void request_scan() = 0;
   // A program has written or truncated the followed log with that inode number.
   virtual void handle_write(std::uint64_t inode) = 0;

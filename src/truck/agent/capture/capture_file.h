@@ -51,6 +51,8 @@ struct CaptureHeader {
   std::uint64_t patch_count = 0;  // Shows the need of a sync even if the stat is unchanged.
   // Of the capture of its overwritten bytes, until the generation is complete; otherwise 0.
   std::uint64_t overwritten_id = 0;
+  // The unread copies up to this modification time already have generations.
+  std::int64_t covered_copy_time_ns = 0;
 
   // The name that selects its rule.
   [[nodiscard]] std::string get_log_name() const;
@@ -59,7 +61,8 @@ struct CaptureHeader {
               first_modification_time_ns, start_offset, prefix_state, captured_size,
               uncaptured_state, written_back_size, is_updated, is_source_short, is_complete,
               has_ended, gap_cause, is_gap_saved, has_unknown_order, lost_size, follows_overwrite,
-              has_overwritten_bytes, has_outside_copy, patch_count, overwritten_id)
+              has_overwritten_bytes, has_outside_copy, patch_count, overwritten_id,
+              covered_copy_time_ns)
   bool operator==(const CaptureHeader&) const = default;
 };
 

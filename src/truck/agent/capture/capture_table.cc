@@ -15,6 +15,8 @@ constexpr Duration kMinReadInterval = 5ms;
 constexpr Duration kReopenTimeout = 10s;
 // Twice Linux's default age for the writeback of a page.
 constexpr Duration kWritebackTime = 1min;
+// The first rename is that of the generation's own source, so the second is that of an unread file.
+constexpr std::uint64_t kMissedRotationRenameCount = 2;
 constexpr std::string_view kGapSuffix = ".gap";
 
 std::string_view to_string(GapCause cause) {
@@ -163,9 +165,48 @@ CopyScope CaptureTable::make_copy_scope(const CaptureHeader& header) const {
   for (const Generation& generation : generations_) {
     const CaptureHeader& other = generation.get_header();
     if (other.name == header.name && other.number > header.number && !other.has_unknown_order)
-      scope.successors.push_back({other.first_modification_time_ns, generation.file});
+      scope.successors.push_back(
+          {other.first_modification_time_ns, generation.file, generation.state.source});
   }
   return scope;
+}
+
+// The search waits for the log's present generation, whose copy it must not take as an unread one.
+// It precedes the poll that finishes `generation`.
+bool CaptureTable::needs_copy_search(const Generation& generation) const {
+  if (generation.rename_count < kMissedRotationRenameCount || !generation.state.source ||
+      generation.state.is_in_spool)
+    return false;
+  const CaptureHeader& header = generation.get_header();
+  return is_stopping_ || context_.now >= generation.path_time + kDefaultSettleTime ||
+         std::ranges::any_of(generations_, [&](const Generation& other) {
+           return other.published_header && other.get_header().name == header.name &&
+                  other.get_header().number > header.number;
+         });
+}
+
+void CaptureTable::handle_renames(const std::vector<std::string>& old_paths, bool has_lost_events) {
+  if (old_paths.empty() && !has_lost_events) return;
+  const std::multiset<std::string_view> paths(old_paths.begin(), old_paths.end());
+  for (Generation& generation : generations_) {
+    if (!generation.counts_renames) continue;
+    generation.rename_count +=
+        has_lost_events ? kMissedRotationRenameCount : paths.count(generation.get_header().name);
+  }
+}
+
+// Only the generation whose source was last at the log's name counts the renames from that name.
+void CaptureTable::stop_rename_counts(Generation& opened_generation) {
+  const CaptureHeader& header = opened_generation.get_header();
+  if (header.has_unknown_order || header.has_outside_copy || has_successor(opened_generation)) {
+    opened_generation.counts_renames = false;
+    return;
+  }
+  for (Generation& generation : generations_) {
+    if (generation.get_header().name == header.name &&
+        generation.get_header().number < header.number)
+      generation.counts_renames = false;
+  }
 }
 
 void CaptureTable::handle_write(std::uint64_t inode) {
@@ -219,6 +260,13 @@ void CaptureTable::update_generation(Generation& generation) {
           reader.end_generation(settings, scope);
         },
         [this, &generation] { request_poll(generation); });
+  }
+  if (needs_copy_search(generation)) {
+    generation.rename_count = 0;
+    generation.counts_renames = false;
+    return run_job(generation, JobPurpose::kCompare,
+                   [settings = make_settings(), scope = make_copy_scope(header)](
+                       LogReader& reader) { reader.add_missed_generations(settings, scope); });
   }
   if (header.has_ended || (is_stopping_ && generation.pending_poll_count == 0)) return;
   const bool has_new_bytes =
@@ -316,6 +364,8 @@ void CaptureTable::apply_state(Generation& generation, GenerationState state) {
   const GenerationState old_state = std::exchange(generation.state, std::move(state));
   const GenerationState& new_state = generation.state;
   generation.is_busy = false;
+  if (new_state.source && (generation.is_opening || !old_state.source))
+    stop_rename_counts(generation);
   if (new_state.source || new_state.released_file) generation.is_opening = false;
   if (!new_state.source && !generation.is_opening) generation.pending_poll_count = 0;
   if (new_state.version != old_state.version) generation.version_time = now;

@@ -46,6 +46,8 @@ class CaptureTable final : public Task {
   // For a saved log that could not be deleted. Its next write starts a generation.
   void watch_retained_log(const std::string& path, const FileStat& stat);
   void handle_write(std::uint64_t inode);
+  // See Agent::handle_renames().
+  void handle_renames(const std::vector<std::string>& old_paths, bool has_lost_events);
   void handle_scan_end();
 
   // The generation's change handler runs after a poll that starts after this call.
@@ -91,6 +93,8 @@ class CaptureTable final : public Task {
   [[nodiscard]] bool has_room() const;
   [[nodiscard]] std::set<std::string> list_log_names() const;
   [[nodiscard]] CopyScope make_copy_scope(const CaptureHeader& header) const;
+  [[nodiscard]] bool needs_copy_search(const Generation& generation) const;
+  void stop_rename_counts(Generation& opened_generation);
 
   void update_generation(Generation& generation);
   void run_job(

@@ -34,6 +34,9 @@ struct Generation {
   std::string other_path;
   std::set<std::string> link_paths;  // Hard links to the source, which are files of their own.
   std::uint8_t failure_count = 0;    // Of earlier attempts to open the source.
+  // Of the files at its name, itself included, until a later generation has opened its source.
+  std::uint64_t rename_count = 0;
+  bool counts_renames = true;
   Generation* parent = nullptr;
   Generation* gap_record = nullptr;
 

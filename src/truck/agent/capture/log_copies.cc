@@ -24,9 +24,21 @@ bool is_source(const OutsideCopy& copy, const CopyScope& scope) {
          copy.file->read_stat().value_or(FileStat{}).inode == scope.source_stat.inode;
 }
 
+// Compares at most kChunkSize bytes. False for an empty `copy`.
+bool is_prefix_of_source(const OutsideCopy& copy, SpoolFile& source) {
+  const std::uint64_t size = copy.file->read_stat().value_or(FileStat{}).size;
+  if (size == 0 || size > source.read_stat().value_or(FileStat{}).size) return false;
+  Buffer bytes(std::min<std::uint64_t>(kChunkSize, size));
+  Buffer copy_bytes(bytes.size());
+  return source.read(0, bytes) == bytes.size() && copy.file->read(0, copy_bytes) == bytes.size() &&
+         bytes == copy_bytes;
+}
+
 // A date alone proves nothing: a rotation may write its copy after the next log's first line.
 bool is_copy_of_successor(const OutsideCopy& copy, const CopyScope::Successor& successor) {
   if (copy.modification_time_ns < successor.first_modification_time_ns) return false;
+  // A source that has only the log's header is a prefix of every earlier generation's copy.
+  if (successor.source) return is_prefix_of_source(copy, *successor.source);
   Buffer bytes(kChunkSize);
   const Expected<std::size_t> size = successor.file->read(0, bytes);
   if (!size || *size == 0) return false;
@@ -34,6 +46,15 @@ bool is_copy_of_successor(const OutsideCopy& copy, const CopyScope::Successor& s
   copy_bytes.resize(copy.file->read(0, copy_bytes).value_or(0));
   return !copy_bytes.empty() &&
          std::ranges::equal(copy_bytes, Bytes(bytes).first(copy_bytes.size()));
+}
+
+// Whether `copy` is the open `source` itself, or has its size and its first bytes.
+bool is_copy_of_source(const OutsideCopy& copy, SpoolFile& source) {
+  const Expected<FileStat> copy_stat = copy.file->read_stat();
+  const Expected<FileStat> stat = source.read_stat();
+  return copy_stat && stat &&
+         (is_same_file(*copy_stat, *stat) ||
+          (copy_stat->size == stat->size && is_prefix_of_source(copy, source)));
 }
 
 }  // namespace
@@ -55,12 +76,17 @@ std::optional<Comparison> LogReader::search_outside_copies(const CaptureSettings
   std::string own_directory;
   // The order of copies with one modification time is unknown, so they may follow the own copy.
   std::vector<OutsideCopy> simultaneous_copies;
+  const auto compare_copy = [&](const OutsideCopy& copy) -> Expected<Comparison> {
+    if (!state_.source) return compare_file(settings_, copy.file);
+    return Comparison{is_copy_of_source(copy, *state_.source) ? Comparison::Kind::kExtension
+                                                              : Comparison::Kind::kDifferent};
+  };
   const auto visit_copy = [&](const OutsideCopy& copy) {
     std::erase_if(simultaneous_copies, [&](const OutsideCopy& other) {
       return other.modification_time_ns != copy.modification_time_ns;
     });
     if (!is_empty && !own_copy) {
-      const Expected<Comparison> comparison = compare_file(settings_, copy.file);
+      const Expected<Comparison> comparison = compare_copy(copy);
       if (comparison && comparison->kind == Comparison::Kind::kExtension) {
         own_copy = *comparison;
         own_directory = copy.directory;
@@ -97,9 +123,23 @@ void LogReader::attach_outside_copy(const CaptureSettings& settings, const CopyS
   std::ignore = attach_source(*copy, header_.path, /*is_original=*/false);
 }
 
+// The generation continues, so its header must keep a later search from repeating this one.
+void LogReader::add_missed_generations(const CaptureSettings& settings, CopyScope scope) {
+  scope.source_stat = state_.version.stat;
+  search_outside_copies(settings, scope);
+  for (const GenerationState& unread : unread_generations_) {
+    header_.covered_copy_time_ns =
+        std::max(header_.covered_copy_time_ns, unread.header.stat.modification_time_ns);
+  }
+  store_header();
+}
+
 // The generation has only the hash of `copy`, by which its own search finds that file again. It is
 // durable before this generation changes, and a search that a crash repeats derives the same id.
 void LogReader::add_unread_generation(const OutsideCopy& copy) {
+  if (header_.covered_copy_time_ns != 0 &&
+      copy.modification_time_ns <= header_.covered_copy_time_ns)
+    return;
   const std::uint64_t size = copy.file->read_stat().value_or(FileStat{}).size;
   const auto hash_state =
       hash_range({copy.file, settings_.captures->watch_log(copy.file)}, 0, size);

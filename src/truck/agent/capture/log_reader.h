@@ -81,6 +81,7 @@ struct CopyScope {
   struct Successor {
     std::int64_t first_modification_time_ns = 0;
     std::shared_ptr<GenerationFile> file;
+    std::shared_ptr<SpoolFile> source;  // Null unless a file continues it.
   };
 
   std::set<std::string> log_names;  // Of all generations.
@@ -112,6 +113,8 @@ class LogReader {
   // take_unread_generations().
   std::optional<Comparison> search_outside_copies(const CaptureSettings& settings,
                                                   const CopyScope& scope);
+  // For a source that has left the spool, after further files were renamed from the log's name.
+  void add_missed_generations(const CaptureSettings& settings, CopyScope scope);
 
   // The source starts another generation, or else it may continue this one later.
   void release_source();

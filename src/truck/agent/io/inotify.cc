@@ -15,6 +15,8 @@ namespace {
 // Without IN_MODIFY: a file that is open for writing has its own watch, or is not ready.
 constexpr std::uint32_t kDirectoryEvents =
     IN_CREATE | IN_CLOSE_WRITE | IN_ATTRIB | IN_MOVED_FROM | IN_MOVED_TO | IN_DELETE;
+// Drains a queue of the default size, so that all renames during a stall precede the next open.
+constexpr int kMaxReadCount = 32;
 
 // The kernel reports no write of another host, or of the program that serves a FUSE mount.
 bool has_remote_writers(const FileDescriptor& directory) {
@@ -59,8 +61,8 @@ bool DirectoryWatcher::watch_directory(const FileDescriptor& descriptor,
 SpoolChanges DirectoryWatcher::read_changes() {
   SpoolChanges changes;
   const std::scoped_lock lock(mutex_);
-  read_inotify_events(inotify_, [&](const inotify_event& event) {
-    changes.needs_scan |= (event.mask & IN_Q_OVERFLOW) != 0;
+  const auto add_event = [&](const inotify_event& event) {
+    changes.has_lost_events |= (event.mask & IN_Q_OVERFLOW) != 0;
     if ((event.mask & IN_IGNORED) != 0) directories_.erase(event.wd);
     const auto directory = directories_.find(event.wd);
     if (directory == directories_.end() || event.len == 0) return;
@@ -68,7 +70,12 @@ SpoolChanges DirectoryWatcher::read_changes() {
     // A scan forgets the files under the old name.
     changes.needs_scan |= is_directory && (event.mask & IN_MOVED_FROM) != 0;
     changes.paths[directory->second + event.name] = is_directory;
-  });
+    if (!is_directory && (event.mask & IN_MOVED_FROM) != 0)
+      changes.renamed_paths.push_back(directory->second + event.name);
+  };
+  for (int count = 0; count < kMaxReadCount && read_inotify_events(inotify_, add_event); ++count) {
+  }
+  changes.needs_scan |= changes.has_lost_events;
   return changes;
 }
 

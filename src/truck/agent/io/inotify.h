@@ -7,6 +7,7 @@
 #include <map>
 #include <mutex>
 #include <string>
+#include <vector>
 
 #include "base/file_descriptor.h"
 
@@ -17,7 +18,9 @@ bool read_inotify_events(const FileDescriptor& inotify,
                          const std::function<void(const inotify_event&)>& handler);
 
 struct SpoolChanges {
-  std::map<std::string, bool> paths;  // Whether each is a directory.
+  std::map<std::string, bool> paths;       // Whether each is a directory.
+  std::vector<std::string> renamed_paths;  // The old path of each rename of a file.
+  bool has_lost_events = false;
   bool needs_scan = false;
 };
 

@@ -2,6 +2,9 @@
 
 #include <fcntl.h>
 
+#include <set>
+#include <tuple>
+
 #include "base/file.h"
 #include "base/rotated_name.h"
 #include "truck/agent/io/testing/follow_fixture.h"
@@ -99,8 +102,9 @@ class UnreadCopyTest : public OutsideCopyTest {
       run_agent(run_time);
     }
     std::vector<std::string> contents;
+    std::set<std::string> names;  // Copies with one modification time are versions of one name.
     for (const auto& [key, content] : get_ingest().contents) {
-      if (remove_rotation_time(key.name) == "engine.log")
+      if (remove_rotation_time(key.name) == "engine.log" && names.insert(key.name).second)
         std::ranges::copy(list_complete_versions(key.name), std::back_inserter(contents));
     }
     EXPECT_THAT(contents, testing::UnorderedElementsAreArray(expected_contents));
@@ -168,6 +172,89 @@ TEST_F(UnreadCopyTest, CopiesOfCapturedGenerationsAreNotSavedAgain) {
   EXPECT_THAT(list_complete_versions("engine.log"),
               testing::ElementsAre("sent", "second", "third"));
 }
+
+// The agent is suspended whenever run_agent() does not run. Each date is set, so no result depends
+// on the real clock. The parameters are whether a rotation copies the renamed log, as `renamecopy`
+// does, and the interval between the modification times of the generations.
+class SuspendedAgentTest : public UnreadCopyTest,
+                           public testing::WithParamInterface<std::tuple<bool, Duration>> {
+ protected:
+  SuspendedAgentTest() {
+    create_directory(near_.directory / "old");
+    config_.find_copies = [this, find_copies = config_.find_copies](const CopyQuery& query,
+                                                                    const CopyVisitor& visitor) {
+      ++search_count_;
+      find_copies(query, visitor);
+    };
+    start_agent();
+    run_agent(1s);
+  }
+
+  void rotate_log(const std::string& next_content) {
+    const auto [makes_copy, interval] = GetParam();
+    const auto time = last_write_time(path_);
+    // A later copy has a lower index, as with logrotate.
+    const auto copy_path = near_.directory / fmt::format("old/engine.log.{}", next_index_--);
+    const auto new_path = makes_copy ? spool_.directory / "engine.log.tmp" : copy_path;
+    rename(path_, new_path);
+    if (makes_copy) {
+      copy_file(new_path, copy_path);
+      last_write_time(copy_path, time);
+      remove(new_path);
+    }
+    spool_.write_file("engine.log", next_content);
+    last_write_time(path_, time + interval);
+  }
+
+  int search_count_ = 0;
+  int next_index_ = 9;
+};
+
+TEST_P(SuspendedAgentTest, GenerationsBetweenRotationsAreSavedOnce) {
+  for (const std::string content : {"sent second", "third", "latest"}) rotate_log(content);
+  run_agent(5min);
+  expect_unread_copies({"sent second", "third"});
+  EXPECT_THAT(list_complete_versions("engine.log"), testing::ElementsAre("sent", "latest"));
+}
+
+TEST_P(SuspendedAgentTest, RestartAfterTheSearchSavesNoGenerationAgain) {
+  std::ofstream writer(path_, std::ios::app);  // It keeps the first generation incomplete.
+  for (const std::string content : {"second", "latest"}) rotate_log(content);
+  run_agent(1min);
+  EXPECT_GT(search_count_, 0);
+  stop_agent();
+  writer.close();
+  expect_unread_copies({"second"});
+}
+
+TEST_P(SuspendedAgentTest, CopyThatExtendsTheNextLogIsSaved) {
+  for (const std::string content : {"header second", "header"}) rotate_log(content);
+  last_write_time(near_.directory / "old/engine.log.8", last_write_time(path_));
+  run_agent(1min);
+  expect_unread_copies({"header second"});
+}
+
+TEST_P(SuspendedAgentTest, StopIncludesTheSearch) {
+  for (const std::string content : {"second", "latest"}) rotate_log(content);
+  agent_->prepare_stop();
+  ASSERT_TRUE(run_agent(1min, [&] { return agent_->has_flushed_captures(); }));
+  EXPECT_EQ(search_count_, 1);
+  stop_agent();
+  expect_unread_copies({"second"});
+}
+
+TEST_P(SuspendedAgentTest, ObservedRotationsStartNoSearch) {
+  const std::ofstream writer(path_, std::ios::app);
+  for (const std::string content : {"second", "third", "latest"}) {
+    rotate_log(content);
+    run_agent(content == "second" ? 500ms : 10s);
+  }
+  EXPECT_EQ(search_count_, 0);
+}
+
+INSTANTIATE_TEST_SUITE_P(Rotations, SuspendedAgentTest,
+                         testing::Combine(testing::Bool(),
+                                          testing::Values(Duration(0s), Duration(1s))));
 
 // Two logs have one base name and one header, and only can0 has a frame in its copy.
 class CommonHeaderTest : public OutsideCopyTest {

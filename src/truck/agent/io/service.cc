@@ -218,6 +218,7 @@ class Service {
     registrations_.push_back(
         loop_.watch_descriptor(watcher_->get_descriptor(), EPOLLIN, [this](std::uint32_t) {
           const SpoolChanges changes = watcher_->read_changes();
+          agent_->handle_renames(changes.renamed_paths, changes.has_lost_events);
           for (const auto& [path, is_directory] : changes.paths) {
             agent_->handle_change(path, is_directory);
           }

@@ -46,9 +46,10 @@ bool AgentFixture::run_agent(Duration timeout, const std::function<bool()>& is_d
       job();
       delays_jobs_ ? delayed_completions_.push_back(completion) : completion();
     }
-    for (const auto& [path, is_directory] : spool_.watcher->read_changes().paths) {
+    const SpoolChanges changes = spool_.watcher->read_changes();
+    agent_->handle_renames(changes.renamed_paths, changes.has_lost_events);
+    for (const auto& [path, is_directory] : changes.paths)
       agent_->handle_change(path, is_directory);
-    }
     for (const std::uint64_t inode : spool_.captures->read_writes()) agent_->handle_write(inode);
     state_disk_.process(now_);
     agent_->process(now_);
