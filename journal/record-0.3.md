@@ -42,7 +42,7 @@ The machine had 24 processors for this and other work, at a load average of 90 t
 | A zone and one more server | Every agent saves again within 30 s | 1 | Holds: median 12.8 s, at most 29.5 s |
 | Ranges, webhook, refusals, requests, configurations, revocation, lost objects, rebuild | `check_probes.py` | 95 | Holds |
 
-**Tampering.** `check_rules.py` alters a correct entry for each of 79 rules, and 75 were reported. The other four belong to `--faults outage` and
+**Tampering.** `check_rules.py` alters a correct entry for each of 80 rules, and 76 were reported. The other four belong to `--faults outage` and
 to the filled disks of `--probes` without an archive, which did not run. Each check of the audits reported its tampered record. P2's is a real
 upload whose only path fails for 2.1 s.
 
@@ -63,11 +63,18 @@ upload whose only path fails for 2.1 s.
 
 | Report | Cause | Change |
 |---|---|---|
-| A prefix was unavailable after the faults | Undiscovered damage, beside a repaired copy (invariant 7). The saved disks served it afterwards | Reads find the damage before the final ones |
-| A repair did not finish in 60 s | The second thread of faults kept restarting it; or 2,100 copies were still pending, and later done | Faults pause meanwhile, and a repair fails once its count stops falling |
+| A prefix was unavailable after the faults | Undiscovered damage, beside a repaired copy (invariant 7). The saved disks served it afterwards | Streams are read once before the final reads. Only that error is accepted then |
+| A repair did not finish in 60 s | The second thread of faults kept a server down, and the wait needs all of them idle at once | Faults pause meanwhile. So a repair runs under faults, but need not finish under them |
 | The cursor missed a completion | With one disk full and a server cut off, `list` shows `one copy`; the next call printed it | A call during a disk's fault may print it later |
 | No record was cataloged after an upgrade or a move | That waits for a verification, which needs every member | Faults pause after 40 s of a verification |
 | Faults that did nothing were counted | `membership` without etcd, `missing_archive` without an archive | They are not drawn |
+
+Once, at a load average of 250, 2,100 copies were still pending after 60 s. Eight of the twenty histories and the three below then ran with a limit on progress instead, which a
+review found too weak; the 60 s are restored, and no history has run since. A resend is accepted during an archive's outage and a whole move, since until the
+verification an object may be missing at the new location.
+
+Three further histories on a build of about e6d2dba7 had 327 faults and no loss or wrong answer. One had two resends, each about 3 s after an outage of the archive, as
+finding 1 predicts. The checker accepts them only for 2 s, so it keeps reporting that finding.
 
 The shift change passed with `--export`, and so did its `upgrade` scenario at a load average of 100 to 200. At 360 that scenario failed three checks: a stalled server made
 two replicas unavailable, so three files became second versions, as the guarantees allow, four were late, and four commands got exit code 75.

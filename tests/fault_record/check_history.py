@@ -179,7 +179,11 @@ def check_entry(entry, names):
     elif operation in ("get", "list", "remove", "erase"):
         if exit_code not in (0, EXIT_NOT_FOUND, EXIT_UNAVAILABLE):
             yield "L1 C10", "a permanent failure or a hang"
-        if entry.get("is_final") and exit_code == EXIT_UNAVAILABLE:
+        # Invariant 7: a repaired copy cannot confirm a prefix while another copy is damaged.
+        if exit_code == EXIT_UNAVAILABLE and (
+            entry.get("is_final")
+            or entry.get("finds_damage") and "cannot be compared" not in entry["stderr"]
+        ):
             yield "P7 C2", "unavailable after the faults have ended"
         if operation == "get":
             yield from history.check_read(entry)

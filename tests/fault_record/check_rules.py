@@ -15,6 +15,7 @@ MUTATIONS = [
     ("get", {"exit_code": 0, "mode": "partial"}, {"output_sha256": ""}, "prefix has wrong bytes"),
     ("get", {"exit_code": 0, "mode": "partial"}, {"output_size": 0}, "below a reported offset"),
     ("get", {"is_final": True}, {"exit_code": 75}, "unavailable after"),
+    ("get", {"exit_code": 0}, {"finds_damage": True, "exit_code": 75}, "unavailable after"),
     ("list", {"exit_code": 0}, {"rows": []}, "list omits"),
     ("send", {"exit_code": 0}, {"end": 10000}, "stalls"),
     ("send", {"exit_code": 0}, {"events": [[0, "opened", 0, None]]}, "resumes below"),

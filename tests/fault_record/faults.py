@@ -404,18 +404,9 @@ class FaultInjector:
         etcd.start()
 
     def wait_for_repair(self, timeout_s):
-        """Counts the pending repairs after each `timeout_s`, and gives up unless they fall."""
         start = self.recorder.get_time()
         members = [item for item in self.cluster.servers if item is not self.drained_server]
-
-        def count_repairs():
-            return sum(item.get_metrics().get("cluster_pending_repairs", 0) for item in members)
-
-        previous_count = float("inf")
-        while not wait_until(lambda: all(item.is_repaired() for item in members), timeout_s, 0.3):
-            if (count := count_repairs()) < previous_count:
-                previous_count = count
-                continue
+        if not wait_until(lambda: all(item.is_repaired() for item in members), timeout_s, 0.3):
             self.recorder.record(
                 "unrepaired",
                 start,

@@ -213,7 +213,7 @@ def run_scenario(directory):
     if "corrupt" in options.faults:
         # Damage is a fault until a read has found it, and the repair has replaced it.
         for version in recorder.streams:
-            recorder.read_version(version, "partial", server=cluster.servers[0])
+            recorder.read_version(version, "partial", server=cluster.servers[0], finds_damage=True)
         injector.wait_for_repair(60)
     for server in cluster.servers:
         if server.handle.poll() is not None:
