@@ -227,7 +227,7 @@ def test_status_describes_the_server_and_its_trucks(server):
     assert busy["connection_count"] >= 1 and busy["backlog_file_count"] == 1
     assert [link["name"] for link in busy["links"]] == ["path0", "path1"]
     text = server.run_admin("status").stdout
-    assert re.search(r"^truck-1 +\d+ s ago +[1-9] +1 files", text, re.MULTILINE)
+    assert re.search(r"^truck-1 +\d+ s ago +[1-9] +1 file,", text, re.MULTILINE)
     assert re.search(r"^parked +\d+ s ago", text, re.MULTILINE)
 
 

@@ -97,6 +97,13 @@ def test_revoking_a_serial_covers_the_renewals_of_its_key(testbed):
     assert [row.split()[1] for row in rows] == ["revoked", "revoked", "valid"]
 
 
+def test_list_aligns_the_longest_role(testbed):
+    testbed.get_credentials("dispatcher")
+    testbed.get_credentials("truck")
+    header, *rows = run_credentials(testbed, "list").stdout.splitlines()
+    assert {row.index(" valid") for row in rows} == {header.index(" STATE")}
+
+
 def test_expired_truck_is_enrolled_again_and_resumes(server):
     testbed = server.testbed
     truck = testbed.get_credentials("truck")

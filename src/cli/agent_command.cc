@@ -2,6 +2,7 @@
 #include <memory>
 #include <nlohmann/json.hpp>
 
+#include "base/plural.h"
 #include "base/text.h"
 #include "cli/command.h"
 #include "cli/config_check.h"
@@ -100,9 +101,7 @@ ordered_json convert_to_json(const agent::AgentStatus& status) {
   return object;
 }
 
-std::string format_file_count(std::uint64_t count) {
-  return fmt::format("{} file{}", count, count == 1 ? "" : "s");
-}
+std::string format_file_count(std::uint64_t count) { return format_noun_count(count, "file"); }
 
 void print_status(const agent::AgentStatus& status) {
   const auto print_line = [](const std::string& line) {

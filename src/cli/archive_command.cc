@@ -132,7 +132,7 @@ Expected<> run_verify(Client& client, const ArchiveArguments& arguments) {
 }
 
 void add_archive_commands(Command& root) {
-  const std::string options = "--admin 10.0.0.1:7443 --credentials operator";
+  const std::string options = "--admin 10.0.0.1:7401 --credentials operator";
   Command archive = root.add_subcommand("archive", "Move or verify the archive of exported uploads",
                                         "haul archive verify " + options);
   Command move = archive.add_subcommand(

@@ -67,12 +67,16 @@ Expected<> run_list(const CredentialsArguments& arguments) {
   const auto certificates = tls::list_certificates(arguments.directory);
   HAUL_TRY(certificates);
   const tls::UnixTime now = tls::read_system_clock().seconds;
-  static constexpr std::string_view kRow = "{:8}  {:7}  {:8}  {:20}  {:32}  {}\n";
-  fmt::print(kRow, "ROLE", "STATE", "ISSUER", "EXPIRES", "SERIAL", "NAME");
+  std::size_t role_width = 8;
+  for (const tls::IssuedCertificate& certificate : *certificates)
+    role_width = std::max(role_width, to_string(certificate.identity.role).size());
+  static constexpr std::string_view kRow = "{:{}}  {:7}  {:8}  {:20}  {:32}  {}\n";
+  fmt::print(kRow, "ROLE", role_width, "STATE", "ISSUER", "EXPIRES", "SERIAL", "NAME");
   for (const tls::IssuedCertificate& certificate : *certificates) {
     const tls::Identity& identity = certificate.identity;
     const std::string_view state = identity.not_after < now ? "expired" : "valid";
-    fmt::print(kRow, to_string(identity.role), certificate.is_revoked ? "revoked" : state,
+    fmt::print(kRow, to_string(identity.role), role_width,
+               certificate.is_revoked ? "revoked" : state,
                certificate.has_previous_issuer ? "previous" : "current",
                tls::format_unix_time(identity.not_after), identity.serial, identity.name);
   }

@@ -3,6 +3,7 @@
 
 #include "admin/client/client_pool.h"
 #include "admin/client/json_fields.h"
+#include "base/plural.h"
 #include "base/text.h"
 #include "cli/admin_options.h"
 #include "server/api/policy_protocol.h"
@@ -37,9 +38,10 @@ struct HoldArguments {
 };
 
 std::string describe_addition(const std::string& truck, const Json& result) {
-  std::string text = fmt::format("holding {} versions of {}, {}, and later uploads that match",
-                                 format_field(result, "version_count"), escape_unprintable(truck),
-                                 admin::format_size_field(result, "byte_count"));
+  std::string text =
+      fmt::format("holding {} of {}, {}, and later uploads that match",
+                  format_noun_count(result.at("version_count"), "version"),
+                  escape_unprintable(truck), admin::format_size_field(result, "byte_count"));
   if (result.at("earlier_removal_count") != 0) {
     text += fmt::format("; {} versions were already deleted",
                         format_field(result, "earlier_removal_count"));
@@ -121,7 +123,7 @@ Expected<> release_holds(Client& client, const HoldArguments& arguments) {
 }
 
 void add_hold_commands(Command& root) {
-  const std::string options = "--admin 10.0.0.1:7443 --credentials operator";
+  const std::string options = "--admin 10.0.0.1:7401 --credentials operator";
   const std::string example = "haul hold add " + options + " --case 2027-014 --truck truck-17";
   const auto arguments = std::make_shared<HoldArguments>();
   Command hold =

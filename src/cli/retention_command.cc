@@ -65,7 +65,7 @@ Expected<> set_rules(Client& client, const RetentionArguments& arguments) {
 }
 
 void add_retention_commands(Command& root) {
-  const std::string options = "--admin 10.0.0.1:7443 --credentials operator";
+  const std::string options = "--admin 10.0.0.1:7401 --credentials operator";
   const std::string example = "haul retention set " + options + " retention.toml --dry-run";
   const auto arguments = std::make_shared<RetentionArguments>();
   Command retention =

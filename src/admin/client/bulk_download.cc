@@ -15,6 +15,7 @@
 #include "admin/client/output_paths.h"
 #include "admin/client/truck_pages.h"
 #include "base/file.h"
+#include "base/plural.h"
 #include "base/tagged_codec.h"
 #include "base/text.h"
 #include "base/time.h"
@@ -85,8 +86,8 @@ Expected<Selection> select_entries(Client& client, const BulkDownload& download)
     std::ranges::move(entries, std::back_inserter(selection.entries));
   }
   if (skipped_count > 0) {
-    fmt::print(stderr, "skipping {} incomplete versions; --partial writes their committed bytes\n",
-               skipped_count);
+    fmt::print(stderr, "skipping {}; --partial writes the committed bytes\n",
+               format_noun_count(skipped_count, "incomplete version"));
   }
   return selection;
 }

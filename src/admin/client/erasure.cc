@@ -9,6 +9,7 @@
 
 #include "admin/client/client_pool.h"
 #include "admin/client/policy.h"
+#include "base/plural.h"
 #include "base/text.h"
 
 namespace haul::admin {
@@ -336,9 +337,9 @@ class Erasure {
                             {"backdated_count", backdated_count_}}) +
              '\n';
     }
-    std::string text =
-        fmt::format("{} {} versions, {}", request_.is_dry_run ? "would erase" : "erased",
-                    version_count_, format_byte_count(static_cast<double>(byte_count_)));
+    std::string text = fmt::format("{} {}, {}", request_.is_dry_run ? "would erase" : "erased",
+                                   format_noun_count(version_count_, "version"),
+                                   format_byte_count(static_cast<double>(byte_count_)));
     for (const auto& [count, description] :
          {std::pair(failure_count_, "failed"),
           {kept_object_count_, "exported objects are kept by an earlier removal"},

@@ -5,6 +5,7 @@
 #include <nlohmann/json.hpp>
 #include <set>
 
+#include "base/plural.h"
 #include "base/text.h"
 #include "server/api/policy_protocol.h"
 
@@ -20,7 +21,7 @@ struct Total {
     byte_count += entry.committed_offset;
   }
   [[nodiscard]] std::string format_text() const {
-    return fmt::format("{} versions, {}", version_count,
+    return fmt::format("{}, {}", format_noun_count(version_count, "version"),
                        format_byte_count(static_cast<double>(byte_count)));
   }
 };

@@ -121,11 +121,12 @@ std::string format_truck_row(const JsonValue& truck, tls::UnixTime now) {
       static_cast<double>(get_number(get_member(truck, "spool_capacity_bytes")));
   const absl::Time contact_time =
       parse_time(get_text(get_member(truck, "last_contact"))).value_or(absl::UnixEpoch());
+  const std::string file_count = format_member(truck, "backlog_file_count");
   return fmt::format(
       kTruckRow, format_member(truck, "name"),
       format_age(now - absl::ToUnixSeconds(contact_time)) + " ago",
       format_member(truck, "connection_count"),
-      fmt::format("{} files, {}", format_member(truck, "backlog_file_count"),
+      fmt::format("{} file{}, {}", file_count, file_count == "1" ? "" : "s",
                   format_size_member(truck, "backlog_bytes")),
       capacity_bytes == 0 ? "-" : fmt::format("{:.0f}%", 100 * used_bytes / capacity_bytes),
       details);

@@ -71,7 +71,12 @@ std::string_view find_blocking_cause(const AgentStatus& status, bool may_save_fi
     if (entry.links == to_string(LinkPolicy::kUnmeteredOnly)) return "no_unmetered_link";
     return has_link_limit("quota") ? "quota" : "no_link";
   }
-  return status.failed_file_count > 0 ? "file_error" : "";
+  if (status.failed_file_count == 0) return "";
+  // A file fails with the error of its class's connection only if the servers refuse that.
+  const bool is_refused = std::ranges::any_of(status.classes, [&](const ClassStatus& entry) {
+    return !entry.error.empty() && status.last_error.ends_with(entry.error);
+  });
+  return is_refused ? "server" : "file_error";
 }
 
 std::vector<std::string> list_exhausted_links(const upload::TruckReport& report) {

@@ -2,6 +2,7 @@
 
 #include <thread>
 
+#include "base/plural.h"
 #include "base/random.h"
 #include "truck/local/agent_socket.h"
 #include "truck/local/file_move.h"
@@ -152,9 +153,8 @@ Expected<> check_drain_result(const control::DrainStatus& status) {
                       status.pending_count + status.blocked_count);
   }
   if (status.blocked_count == 0) return {};
-  return make_error(ErrorCause::kUnavailable,
-                    "the agent may not send {} files now; all others are saved",
-                    status.blocked_count);
+  return make_error(ErrorCause::kUnavailable, "the agent may not send {} now; all others are saved",
+                    format_noun_count(status.blocked_count, "file"));
 }
 
 }  // namespace haul::local

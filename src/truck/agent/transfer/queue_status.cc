@@ -7,6 +7,8 @@ std::string_view describe_policy_client(const PolicyClient& policy_client,
                                         const upload::ClientStatus& client) {
   if (policy_client.is_failing()) return "suspended";
   if (has_working_path(client)) return "sending";
+  // The client tries no link until the first file has been read.
+  if (client.queued_upload_count == 0 && !policy_client.lacks_unmetered_link()) return "connecting";
   const bool is_connecting =
       !policy_client.get_outage_error() && std::ranges::any_of(client.paths, [](const auto& path) {
         return path.state == mptcp::PathState::kConnecting ||
@@ -48,9 +50,13 @@ AgentStatus describe_queues(const SpoolContext& context, const Backlog& backlog,
     const Generation* log = transfer->get_generation();
     const std::uint64_t size = log != nullptr ? log->get_header().stat.size : file.stat.size;
     const std::uint64_t uncommitted_bytes = size - std::min(size, transfer->get_committed_bytes());
+    entry.committed_bytes += transfer->get_committed_bytes();
+    // A saved log is no backlog. An empty one, or one that is updated in place, may be unsaved.
+    if (log != nullptr && size > 0 && uncommitted_bytes == 0 && transfer->is_idle() &&
+        !transfer->is_backing_off() && !log->get_header().is_updated)
+      continue;
     ++status.backlog_file_count;
     status.backlog_bytes += log != nullptr ? uncommitted_bytes : size;
-    entry.committed_bytes += transfer->get_committed_bytes();
     if (transfer->is_backing_off()) {
       ++status.failed_file_count;
     } else if (transfer->is_idle()) {
