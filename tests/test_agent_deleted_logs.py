@@ -89,7 +89,9 @@ def check_backup_continues_log(agent, expected_content):
     wait_until(lambda: expected_hash in agent.list_complete_hashes(), "the complete log")
     assert list_log_names(agent) == ["engine.log"]
     wait_until(lambda: not list(agent.state_directory.rglob("*.deleted")), "the backup's removal")
-    assert not list(agent.spool.rglob("*.deleted"))
+    # Unlike rglob, os.walk tolerates the agent's concurrent removal of a directory.
+    assert not [name for _, directories, files in os.walk(agent.spool)
+                for name in directories + files if name.endswith(".deleted")]
 
 
 def make_hiding_wrapper(directory):
