@@ -10,6 +10,8 @@ namespace {
 // Polls find the writes through a mapping, and those without a notification.
 constexpr Duration kPollInterval = 500ms;
 constexpr Duration kVerifiedPollInterval = 2s;
+// No event announces the free space for which uncaptured bytes wait.
+constexpr Duration kSpacePollInterval = 200ms;
 constexpr Duration kMinReadInterval = 5ms;
 // The descriptor of a log may have become stale.
 constexpr Duration kReopenTimeout = 10s;
@@ -275,6 +277,9 @@ void CaptureTable::update_generation(Generation& generation) {
   TimePoint read_time = has_new_bytes ? generation.read_time + kMinReadInterval : kNever;
   if (generation.state.unscanned_size > 0 && !generation.state.error)
     read_time = std::min(read_time, generation.get_scan_budget().get_next_scan_time());
+  if (header.captured_size < header.stat.size && generation.rule->captures &&
+      !generation.state.error)
+    read_time = std::min(read_time, generation.read_time + kSpacePollInterval);
   if (now >= std::min(read_time, generation.next_poll_time))
     return read_log(generation, now >= generation.next_poll_time);
   schedule_update(std::min(read_time, generation.next_poll_time));

@@ -95,6 +95,29 @@ TEST_F(SpaceTest, BackupOfATruncatedLogIsExpendableOnlyIfItsLogIs) {
   EXPECT_TRUE(spool_.has_file("incomplete-engine.log.0-4-7.truncated"));
 }
 
+TEST_F(SpaceTest, LogIsCapturedWithin250MillisecondsOfTheReturnOfSpace) {
+  config_.spool.rules.rules = {{.pattern = "*.log", .settle_time = 1h, .follows = true}};
+  std::uint64_t free_bytes = 0;
+  file_system_->faults->get_free_bytes = [&] { return free_bytes; };
+  start_agent();
+  // The return falls into each part of the 500 ms between two polls.
+  for (const Duration delay : {0ms, 125ms, 250ms, 375ms}) {
+    const std::string name = fmt::format("{}.log", delay / 1ms);
+    free_bytes = 0;
+    spool_.write_file(name, "line");
+    run_agent(5s + delay);
+    free_bytes = 100 * kGibibyte;
+    run_agent(250ms);
+    resize_file(spool_.directory / name, 0);
+    run_agent(1s);
+  }
+  run_until(get_time() + 1h);  // The end of the outage.
+  for (const char* name : {"0.log", "125.log", "250.log", "375.log"}) {
+    EXPECT_TRUE(run_agent(2min, [&] { return !list_complete_versions(name).empty(); }));
+    EXPECT_THAT(list_complete_versions(name), testing::Contains("line")) << name;
+  }
+}
+
 TEST_F(SpaceTest, NewStateWaitsForItsOrders) {
   config_.spool.rules.rules = {{.pattern = "*", .is_expendable = true}};
   spool_.write_file("clip", "content");
