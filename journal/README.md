@@ -101,6 +101,7 @@ One file per design decision or [bug](#bugs), with its options, measurements and
 
 ## The server's cost and overload
 
+- [Bound the uncommitted bytes on a saturated link](pipeline-limit.md)
 - [Where the time goes at full size](where-the-time-goes.md)
 - [Admission under overload](admission.md)
 - [Predicted ACKs, and what remains of the packet path](predicted-acks.md)
@@ -138,6 +139,10 @@ One file per design decision or [bug](#bugs), with its options, measurements and
 
 ## Testing
 
+- [The record of 0.3 against its promises](record-0.3.md)
+- [The soak](soak.md)
+- [The scale of 0.3 on one machine](scale-0.3.md)
+- [The cluster's figures of release 0.3.0](cluster-figures-0.3.0.md)
 - [Pinned seeds are no regression tests](simulation-seeds.md)
 - [Why the simulation was 2.4 times too optimistic](simulated-hosts.md)
 - [Check simulated logs against the exact guarantee](log-checker.md)
@@ -196,7 +201,7 @@ those written during the work on 0.2.1 are in `tests/reproductions` of commits 9
 - [The share of a cell misses its limits on real packets and in seven simulated cells (open)](bugs/cell_shares_miss_their_limits.md)
 - [A cluster that had added a member did not recognize its archive](bugs/changed_cluster_is_not_rebuilt.md)
 - [The durability checker reported the removal of a delayed attempt](bugs/checker_reports_removal_of_delayed_attempt.md)
-- [With chunks, a repair stays pending after every disk is restored](bugs/chunks_repair_pending_after_restore.md)
+- [Repeated reads kept a repair pending](bugs/chunks_repair_pending_after_restore.md)
 - [CI failed on a new machine](bugs/ci_fails_on_a_new_machine.md)
 - [A clean stop loses a deleted log that is larger than the free space](bugs/clean_stop_loses_log_without_space.md)
 - [A clean stop truncated a deleted log that had a backup](bugs/clean_stop_truncates_backed_up_log.md)
@@ -238,6 +243,7 @@ those written during the work on 0.2.1 are in `tests/reproductions` of commits 9
 - [A single server with damaged document files called its orders absent](bugs/damaged_documents_deny_orders.md)
 - [Damage at the end of the journal looked like a crash](bugs/damaged_journal_tail_loses_saved_files.md)
 - [A rebuild skipped a damaged manifest](bugs/damaged_manifest_gives_false_absent.md)
+- [Each damaged copy on a single server delays a name's logs by 15 s (open)](bugs/damaged_only_copies_delay_logs.md)
 - [Any cluster replaced a damaged owner object](bugs/damaged_owner_object_changes_owner.md)
 - [A kill and one damaged copy of the agent's state saved two files twice](bugs/damaged_state_copy_repeats_files.md)
 - [The damaged only copy of uncommitted bytes blocked a handoff (open)](bugs/damaged_uncommitted_copy_blocks_handoff.md)
@@ -284,6 +290,7 @@ those written during the work on 0.2.1 are in `tests/reproductions` of commits 9
 - [A fast clock reopened an exhausted link at each start](bugs/exhausted_link_is_used_with_fast_clock.md)
 - [A peer's export records exhausted the reserve before the first eviction](bugs/export_backlog_exhausts_reserve.md)
 - [An erasure that removed nothing ended a stream](bugs/failed_erasure_ends_stream_upload.md)
+- [`remove` and `erase` gave no or wrong advice after a failure](bugs/failed_removal_hides_its_effect.md)
 - [A failed removal ran later and deleted a new upload](bugs/failed_remove_deletes_later_upload.md)
 - [A failed `send` changes a saved file's modification time](bugs/failed_send_changes_modification_time.md)
 - [One failed write ended a stream's upload](bugs/failed_write_ends_stream_upload.md)
@@ -381,6 +388,7 @@ those written during the work on 0.2.1 are in `tests/reproductions` of commits 9
 - [Removed versions that the archive had lost delayed the scrub](bugs/lost_removals_delay_archive_scrub.md)
 - [A manifest that the scrub had replaced blocks a complete move](bugs/lost_written_manifest_blocks_complete_move.md)
 - [A low priority took half of a link that a higher one had claimed](bugs/low_priority_takes_half_of_claimed_link.md)
+- [A quota below the month's usage was rolled back](bugs/lower_quota_rolls_back.md)
 - [The backup of a deleted log missed writes through a mapping](bugs/mapped_deleted_log_loses_lines_at_clean_stop.md)
 - [The largest progress_timeout expired at once](bugs/maximum_progress_timeout_fails_at_once.md)
 - [A member without exported files made the cluster accept a mistyped prefix](bugs/member_without_exports_admits_wrong_prefix.md)
@@ -589,7 +597,7 @@ those written during the work on 0.2.1 are in `tests/reproductions` of commits 9
 - [A log that a power loss returns to its earlier generation ranks below the lost generation](bugs/rotated_log_is_not_its_latest_version.md)
 - [`fleet renew` did not name a forgotten truck during a rotation](bugs/rotation_omits_forgotten_truck.md)
 - [Rotating a log that is updated in place uploads a needless backup](bugs/rotation_publishes_backup_of_updated_log.md)
-- [Fast trucks collapse the throughput of a saturated server link (open)](bugs/saturated_server_link_collapses_throughput.md)
+- [Fast trucks collapse the throughput of a saturated server link](bugs/saturated_server_link_collapses_throughput.md)
 - [A saved file that is sent again opens at offset 0 beside a full replica](bugs/saved_file_opens_at_zero_beside_full_replica.md)
 - [A saved and evicted file reopened at offset 0](bugs/saved_file_reopens_at_zero.md)
 - [A saved on_request file stayed in the spool](bugs/saved_file_stays_after_its_request.md)
@@ -618,7 +626,7 @@ those written during the work on 0.2.1 are in `tests/reproductions` of commits 9
 - [A link whose subflow could not rejoin was unused for 4 s](bugs/silent_subflow_that_cannot_rejoin.md)
 - [A new single server adopted a cluster's archive](bugs/single_server_takes_cluster_id.md)
 - [A skipped only copy blocks the later replacement of a dead replica (open)](bugs/skipped_copy_blocks_later_replacement.md)
-- [Skipped time inside an operation fails retention seeds (open)](bugs/skipped_time_fails_retention_seeds.md)
+- [Skipped time inside an operation failed retention seeds](bugs/skipped_time_fails_retention_seeds.md)
 - [A slow clock hid a server's manifests from restored replicas](bugs/slow_clock_hides_manifest_from_restore.md)
 - [A slow server that knew only one other clock backdated files](bugs/slow_clock_with_one_peer_backdates_file.md)
 - [The test of slow connections timed out, and then checked no reset](bugs/slow_connection_test_times_out.md)
@@ -677,6 +685,7 @@ those written during the work on 0.2.1 are in `tests/reproductions` of commits 9
 - [Two server crashes halved a metered truck's heartbeat rate](bugs/two_crashes_look_like_nat_timeout.md)
 - [Two server restarts halved a metered truck's heartbeat rate](bugs/two_restarts_delay_order_after_server_hang.md)
 - [The udp network ignored denied prefixes behind a NAT](bugs/udp_ignores_denied_prefix.md)
+- [A log got no capture for 500 ms after space had returned](bugs/uncaptured_log_stays_partial.md)
 - [256 undelivered events block a further completion (open)](bugs/undelivered_events_block_completion.md)
 - [A recovered server shed connections in the fleet benchmark (open)](bugs/unexplained_fleet_measurements.md)
 - [The backup of a log without a record lost its rule](bugs/unidentified_log_loses_name_and_rule.md)

@@ -85,6 +85,31 @@ The trucks' own records of these runs were lost, since I released the machines a
 - **Two of three bytes on that link are replicas.** [Archive commits](archive-commits.md) remove them, and were not run at this size, since the sinks would then carry the bytes.
 - **This network's cost is per packet, on one thread.** The target's byte rate needs real network interfaces, and a generator below today's 7 cores per Gbit/s.
 
+### Release 0.3.0
+
+The same backlog at 4b93cb1a, with the [pipeline limit](pipeline-limit.md), on other machines. Their network carried 2.33 Gbit/s into a server, so the limit is 28 s.
+
+| | One run |
+|---|---|
+| **All files saved, and over the limit** | **97 s, 3.5 times** |
+| Seconds until half, 90% and the last have finished: | |
+| Generators connect, before the files | 11.5, 12.1, 12.9 |
+| Trucks save their files | 13.0, 54, 97 |
+| Servers store their third copies; export | 87, 93, 121; 123, 135, 139 |
+| A file under 200 kB, and a larger one: median, p99 | 6.2 s, 66 s; 39 s, 70 s |
+| A server's 8 cores until 90% of the trucks had finished: | |
+| Computing: packets, disk, ingest, peers, handshakes, HTTP | 1.00, 0.56, 0.43, 0.26, 0.16, 0.15 |
+| Sending: the tunnel and kernel threads; the sink | 2.22; 0.70 |
+| Idle with disk requests pending; idle otherwise; taken by the hypervisor | 0.40; 1.88; 0.14 |
+| Its disk is busy; Gbit/s that it sends | 58%; 1.57 |
+
+**The limit gained nothing here,** although it triples the rate behind a token bucket. This network is bound by the tunnel's main thread, which again ran for 0.98 s a second, and
+the peers' delay mostly stayed under the limit's 300 ms: it was active on at most 2 servers from 16 to 43 s, and on 29 at 61 s. I had expected the opposite.
+
+The servers sent 63 Gbit/s while they committed 13. Replication was 28 of those. The rest is ACKs and, by elimination, the sinks' replies to the reads before late evictions.
+**Those reads are the next thing to remove:** postponing them while trucks wait and the disk has room would free up to half of the link. It needs a signal that this network gives, so it was not tried.
+The tail from 54 to 97 s was not traced again; 90% of the bytes were in files that were saved by 60 s.
+
 ## The peak
 
 | Before the fault | dcaba311 | 88248be0, on other machines |
