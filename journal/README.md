@@ -142,6 +142,7 @@ One file per design decision or [bug](#bugs), with its options, measurements and
 - [The record of 0.3 against its promises](record-0.3.md)
 - [The soak](soak.md)
 - [The scale of 0.3 on one machine](scale-0.3.md)
+- [Figures of release 0.3.0](figures-0.3.0.md)
 - [The cluster's figures of release 0.3.0](cluster-figures-0.3.0.md)
 - [Pinned seeds are no regression tests](simulation-seeds.md)
 - [Why the simulation was 2.4 times too optimistic](simulated-hosts.md)

@@ -7,7 +7,7 @@ Later speed work is compared with it.
 ## Time to saved
 
 Real packets through TUN devices, on the 28 reference workloads of
-[the performance page](../docs/performance.md#time-to-saved-on-real-packets). Seeds 1 to 3, median and range, 14 runs
+that time ([and again beside 0.3.0](figures-0.3.0.md#real-packets)). Seeds 1 to 3, median and range, 14 runs
 at a time on a busy machine (AMD EPYC, 32 vCPUs under KVM, Linux 7.3, load average 40 to 60).
 
     benchmarks/compare.py WORKLOAD.json... --haul baseline=BINARY --kernel none

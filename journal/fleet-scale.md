@@ -1,6 +1,6 @@
 # What the fleet runs found
 
-The [performance page](../docs/performance.md#cluster-performance) has the set-up and the final figures. None of
+The [performance page](../docs/performance.md#fleet-on-separate-machines) has the set-up and the final figures. None of
 these problems showed in the seeded simulation, which checks safety and eventual progress
 with small files, but not how long anything takes.
 

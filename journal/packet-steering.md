@@ -33,4 +33,4 @@ sequence numbers must restore the acknowledgment numbers, so they survive it.
 - A program may not loop, so it examines ten TCP options for MP_JOIN; Linux puts five before it. The
   receiving thread forwards what the program misses.
 
-The scaling with the number of threads is on the [performance page](../docs/performance.md#one-server).
+The scaling with the number of threads is on the [performance page](../docs/performance.md#servers).

@@ -8,7 +8,7 @@ against 1.95 Gbit/s per CPU-second, and 0.55 against 0.88.
 
 All figures are from `benchmarks/server_capacity.py --moderation-us 50` on virtual machines with 8 vCPUs, whose speed
 varies by 30% and more within minutes. Most are one to three runs beside the same build without the change.
-[docs/performance.md](../docs/performance.md#one-server-against-the-kernel) has the result.
+[docs/performance.md](../docs/performance.md#servers) has the result.
 
 ## The benchmark's own limits
 

@@ -57,5 +57,5 @@ slow upload is scattered in pieces of half a second, so reading it from a rotati
 
 The index keeps only block directories and Bloom filters in memory, and start-up replays only the
 journal, so ten times the uploads need about twice the memory and start in under half a second; see
-[the figures](../docs/performance.md#storage-and-export-performance). The worst gap at that size was the export of small
+[the figures](../docs/performance.md#export). The worst gap at that size was the export of small
 files; see [export.md](export.md).
