@@ -234,7 +234,7 @@ paths:
       summary: Replace the retention rules; an empty body ends them
       parameters:
         - {name: allow_short, in: query, schema: {type: boolean, default: false}, description: Accept a max_age under a day.}
-        - {name: if_revision, in: query, schema: {type: integer}, description: "The revision from getRetention; any other gives 503. Without it, a request that you abandon can replace later rules."}
+        - {name: if_tag, in: query, schema: {type: string}, description: "The tag from getRetention. If another change has begun since, the answer is 503. Without it, a request that you abandon can replace later rules."}
       requestBody:
         content:
           application/toml:
@@ -529,8 +529,9 @@ components:
         application/json:
           schema:
             type: object
-            required: [revision, operator, change_time, rules]
+            required: [revision, tag, operator, change_time, rules]
             properties:
+              tag: {type: string, description: For if_tag in setRetention.}
               revision: {type: integer, description: Rises with each change.}
               operator: {type: [string, "null"]}
               change_time: {type: [string, "null"], format: date-time}

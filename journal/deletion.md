@@ -57,7 +57,7 @@ effect after a `hold list` stays possible: a fence would make every read a write
 
 A third test paused the server before that listing, interrupted the command and added the hold again. The server then read the later state, and released it.
 That was the mechanism's third find, and each came from a server that chose the revision by itself. **The command now reads first, and its change names what it read**
-(`if_tag`, `if_revision`), so no delay at the server can move it past a later change.
+(`if_tag`), so no delay at the server can move it past a later change.
 
 | Option | Result |
 |---|---|
@@ -65,6 +65,11 @@ That was the mechanism's third find, and each came from a server that chose the 
 | Check that the client is still connected | A partition hides the close |
 | Compare the dates of the request and the hold | A wrong clock could block a release for good |
 | The sum of the revisions as the tag | Three holds of revision 1 equal one that was released and added again |
+
+My first tag named the applied revision, and a fourth test beat it: a delayed change passed the check while a later one had only reserved its revision, and took the next.
+The tag now names the reserved revision, so the change gets exactly the one after its caller's read, and can at most tie. An addition wins a tie. For rules, the tag also has the time
+of the read, and the later one wins. **Open:** two reads within one second tie by content, if the first change also arrives during the second's first write to the archive.
+A revision that the command reserves in a request of its own would need no clock; it needs a route and a reservation for each hold, and was not built.
 
 The conditions are optional in the API. An abandoned `hold add` can still follow a later release, which deletes nothing.
 

@@ -161,6 +161,23 @@ def test_abandoned_change_yields_to_a_later_one(testbed, s3):
     assert show_rules(other) == []
 
 
+@pytest.mark.parametrize("manifest_index", [0, 1])
+def test_delayed_change_yields_to_one_that_is_running(testbed, s3, manifest_index):
+    proxy = S3Proxy(s3)
+    entry, other, _ = IngestTier(testbed, make_config(s3).replace(s3.url, proxy.url), 3).servers
+    assert set_retention(other, '[[rule]]\npattern = "*"\nmax_age = "9d"', "--yes").returncode == 0
+    parameters = {"if_tag": call_api(entry, "/v1/retention")["tag"], "allow_short": "true"}
+    time.sleep(2)  # Changes are dated to the second.
+    path = testbed.make_path("empty.toml")
+    path.write_text("")
+    with delay_next_manifest(proxy, manifest_index) as is_delayed:
+        change = testbed.start_haul("retention", "set", *other.get_admin_arguments(), path, "--yes")
+        wait_until(is_delayed.is_set, "the change's manifest")
+        send_request(entry, "/v1/retention", parameters, "PUT", body=RULES.encode())
+    assert change.wait(60) == 0
+    assert show_rules(other) == []
+
+
 def test_bad_file_names_its_line_and_changes_nothing(testbed):
     server = IngestTier(testbed, "").servers[0]
     clean = '[[rule]]\npattern = "*.mp4"\nmax_age = "30d"\n'
@@ -177,7 +194,7 @@ def test_bad_file_names_its_line_and_changes_nothing(testbed):
     assert set_retention(server, "").returncode == 2
     assert send_request(server, "/v1/retention", method="PUT", body=RULES.encode())[0].status == 400
     assert send_request(server, "/v1/retention", method="PUT", role="viewer")[0].status == 403
-    assert send_request(server, "/v1/retention", {"if_revision": "0"}, "PUT")[0].status == 503
+    assert send_request(server, "/v1/retention", {"if_tag": "0.0"}, "PUT")[0].status == 503
     assert call_api(server, "/v1/retention")["revision"] == 1
     assert set_retention(server, server.run_admin("retention show").stdout, "--yes").returncode == 0
     assert show_rules(server) == [("*.mp4", "30d")]

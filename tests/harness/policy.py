@@ -1,6 +1,7 @@
 """Runs `haul hold` and `haul retention`."""
 
 import contextlib
+import itertools
 import json
 import shutil
 import subprocess
@@ -46,12 +47,13 @@ def rebuild_from_archive(tier: IngestTier) -> None:
 
 
 @contextlib.contextmanager
-def delay_next_manifest(proxy: S3Proxy) -> Iterator[threading.Event]:
+def delay_next_manifest(proxy: S3Proxy, skip_count: int = 0) -> Iterator[threading.Event]:
     """Withholds the reply to one manifest until the exit. The event is set once it has arrived."""
     is_delayed, may_reply = threading.Event(), threading.Event()
+    indexes = itertools.count()
 
     def delay_reply(method: str, path: str) -> None:
-        if method == "PUT" and "/index/" in path and not is_delayed.is_set():
+        if method == "PUT" and "/index/" in path and next(indexes) == skip_count:
             is_delayed.set()
             may_reply.wait()
 

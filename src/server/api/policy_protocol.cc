@@ -1,5 +1,7 @@
 #include "server/api/policy_protocol.h"
 
+#include <absl/strings/numbers.h>
+#include <absl/strings/str_split.h>
 #include <absl/time/time.h>
 
 #include "os/config/reader.h"
@@ -25,6 +27,16 @@ Expected<std::string> parse_name_prefix(std::string_view text) {
   if (text.size() <= storage::kMaxNameLength) return std::string(text);
   return make_error(ErrorCause::kInvalidArgument, "it has {} bytes, and the limit is {}",
                     text.size(), storage::kMaxNameLength);
+}
+
+Expected<catalog::RetentionTag> parse_retention_tag(std::string_view text) {
+  const std::vector<std::string> parts = absl::StrSplit(std::string(text), '.');
+  catalog::RetentionTag tag;
+  if (parts.size() == 2 && absl::SimpleAtoi(parts[0], &tag.reserved_revision) &&
+      absl::SimpleAtoi(parts[1], &tag.unix_seconds) && tag.unix_seconds >= 0) {
+    return tag;
+  }
+  return make_error(ErrorCause::kInvalidArgument, "{:?} is no tag of the retention rules", text);
 }
 
 Expected<std::int64_t> parse_unix_nanoseconds(std::string_view text) {
@@ -98,14 +110,14 @@ Expected<ReleaseRequest> parse_release_request(QueryParameters parameters) {
 Expected<RetentionRequest> parse_retention_request(QueryParameters parameters,
                                                    std::string_view body) {
   bool allows_short_ages = false;
-  std::optional<std::uint64_t> expected_revision;
+  std::optional<catalog::RetentionTag> expected_tag;
   ParameterReader reader(std::move(parameters));
   reader.read_optional("allow_short", allows_short_ages, parse_flag);
-  reader.read_optional("if_revision", expected_revision, parse_unsigned);
+  reader.read_optional("if_tag", expected_tag, parse_retention_tag);
   HAUL_TRY(reader.finish_reading());
   return parse_retention_file(body, "the request's body", allows_short_ages)
       .map([&](catalog::RetentionRules rules) {
-        return RetentionRequest{std::move(rules), expected_revision};
+        return RetentionRequest{std::move(rules), expected_tag};
       });
 }
 
@@ -180,6 +192,7 @@ server::HttpResponse make_holds_response(const std::vector<catalog::Hold>& holds
 server::HttpResponse make_retention_response(const catalog::RetentionRules& rules) {
   JsonWriter json;
   json.add_number("revision", rules.revision);
+  json.add_text("tag", fmt::format("{}.{}", rules.tag.reserved_revision, rules.tag.unix_seconds));
   json.add_text_or_null("operator", rules.operator_name);
   json.add_unix_time("change_time", rules.unix_seconds);
   json.add_objects("rules", rules.rules,

@@ -17,7 +17,7 @@ struct ReleaseRequest {
 
 struct RetentionRequest {
   catalog::RetentionRules rules;
-  std::optional<std::uint64_t> expected_revision;
+  std::optional<catalog::RetentionTag> expected_tag;
 };
 
 // Each fails with kInvalidArgument.

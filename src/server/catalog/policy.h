@@ -28,18 +28,18 @@ struct Hold {
   // These two are for people.
   std::string operator_name;
   std::int64_t unix_seconds = 0;
-  std::uint64_t revision = 0;  // Of its record; a read sets it.
+  std::uint64_t reserved_revision = 0;  // Of its record; a read sets it.
 
   // A recording whose start or end is unknown extends without limit in that direction.
   [[nodiscard]] bool covers_version(const CatalogEntry& entry) const;
 
   HAUL_FIELDS(case_id, truck, name_prefix, since_ns, until_ns, operator_name, unix_seconds,
-              revision)
+              reserved_revision)
   bool operator==(const Hold&) const = default;
 };
 
 Expected<> validate_case_id(const std::string& case_id);
-// It changes whenever one of `holds` is added, added again or released.
+// It changes whenever an addition or a release of one of `holds` begins.
 std::string compute_hold_tag(const std::vector<Hold>& holds);
 // Sorted and distinct.
 std::vector<std::string> list_holding_cases(const std::vector<Hold>& holds,
@@ -62,11 +62,18 @@ struct RetentionRule {
   [[nodiscard]] bool has_expired(const CatalogEntry& entry, std::int64_t now_unix_seconds) const;
 };
 
+// It fixes the rank of a change at the time of its caller's read.
+struct RetentionTag {
+  std::uint64_t reserved_revision = 0;
+  std::int64_t unix_seconds = 0;
+};
+
 struct RetentionRules {
   std::vector<RetentionRule> rules;
   std::uint64_t revision = 0;  // 0 until the first change.
   std::string operator_name;
   std::int64_t unix_seconds = 0;
+  RetentionTag tag;  // Of the read that has returned them.
 
   // The index of the first rule that matches `entry`, unless that is removed.
   [[nodiscard]] std::optional<std::size_t> find_rule(const CatalogEntry& entry) const;
@@ -86,7 +93,7 @@ struct RetentionStatistics {
 
 // A change succeeds once two replicas, and the archive if there is one, have it. After a failure it
 // may take effect at any time until the next successful change. For one whose caller has stopped
-// waiting, only its `expected_` argument ensures that: it fails if the state is no longer that one.
+// waiting, only `expected_tag` ensures that: it fails if another change has begun since that read.
 class Policy {
  public:
   virtual ~Policy() = default;
@@ -99,7 +106,7 @@ class Policy {
   virtual void release_holds(std::string case_id, std::optional<std::string> expected_tag,
                              Callback<std::vector<Hold>> callback) = 0;
 
-  virtual void set_retention(RetentionRules rules, std::optional<std::uint64_t> expected_revision,
+  virtual void set_retention(RetentionRules rules, std::optional<RetentionTag> expected_tag,
                              Callback<RetentionRules> callback) = 0;
   virtual void get_retention(Callback<RetentionRules> callback) = 0;
   [[nodiscard]] virtual RetentionStatistics get_retention_statistics() const = 0;

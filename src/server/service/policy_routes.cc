@@ -58,10 +58,10 @@ class PolicyRoutes {
   Expected<> set_retention(const Exchange& exchange) const {
     auto request = admin::parse_retention_request(exchange.parameters, exchange.request.body);
     HAUL_TRY(request);
-    auto& [rules, expected_revision] = *request;
+    auto& [rules, expected_tag] = *request;
     rules.operator_name = exchange.request.client->name;
     spdlog::info("{:?} sets {} retention rules", rules.operator_name, rules.rules.size());
-    policy_.set_retention(std::move(rules), expected_revision,
+    policy_.set_retention(std::move(rules), expected_tag,
                           make_responder(admin::make_retention_response, exchange));
     return {};
   }

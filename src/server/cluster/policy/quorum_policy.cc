@@ -241,19 +241,25 @@ void QuorumPolicy::release_holds(std::string case_id, std::optional<std::string>
 }
 
 void QuorumPolicy::set_retention(catalog::RetentionRules rules,
-                                 std::optional<std::uint64_t> expected_revision,
+                                 std::optional<catalog::RetentionTag> expected_tag,
                                  Callback<catalog::RetentionRules> callback) {
-  context_.post_event([this, rules = std::move(rules), expected_revision,
-                       callback = std::move(callback)]() mutable {
-    rules.unix_seconds = estimate_save_unix_seconds(context_);
-    write_policy_record(context_, make_retention_key(), encode_retention_rules(rules),
-                        expected_revision,
-                        [rules, callback](const Expected<std::uint64_t>& revision) mutable {
-                          if (!revision) return callback(make_unexpected(revision.error()));
-                          rules.revision = *revision;
-                          callback(rules);
-                        });
-  });
+  context_.post_event(
+      [this, rules = std::move(rules), expected_tag, callback = std::move(callback)]() mutable {
+        rules.unix_seconds = estimate_save_unix_seconds(context_);
+        rules.tag.unix_seconds = rules.unix_seconds;
+        std::optional<std::uint64_t> expected_revision;
+        if (expected_tag) {
+          expected_revision = expected_tag->reserved_revision;
+          rules.unix_seconds = std::min(rules.unix_seconds, expected_tag->unix_seconds);
+        }
+        write_policy_record(context_, make_retention_key(), encode_retention_rules(rules),
+                            expected_revision,
+                            [rules, callback](const Expected<std::uint64_t>& revision) mutable {
+                              if (!revision) return callback(make_unexpected(revision.error()));
+                              rules.revision = rules.tag.reserved_revision = *revision;
+                              callback(rules);
+                            });
+      });
 }
 
 void QuorumPolicy::get_retention(Callback<catalog::RetentionRules> callback) {

@@ -15,7 +15,8 @@ class QuorumPolicy final : public catalog::Policy {
   void list_holds(Callback<std::vector<catalog::Hold>> callback) override;
   void release_holds(std::string case_id, std::optional<std::string> expected_tag,
                      Callback<std::vector<catalog::Hold>> callback) override;
-  void set_retention(catalog::RetentionRules rules, std::optional<std::uint64_t> expected_revision,
+  void set_retention(catalog::RetentionRules rules,
+                     std::optional<catalog::RetentionTag> expected_tag,
                      Callback<catalog::RetentionRules> callback) override;
   void get_retention(Callback<catalog::RetentionRules> callback) override;
   [[nodiscard]] catalog::RetentionStatistics get_retention_statistics() const override {

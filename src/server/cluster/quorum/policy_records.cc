@@ -2,6 +2,7 @@
 
 #include <map>
 
+#include "server/cluster/core/wall_clocks.h"
 #include "server/cluster/quorum/durable_state.h"
 #include "server/cluster/quorum/join.h"
 
@@ -99,7 +100,7 @@ void read_hold_records(Context& context, const std::optional<std::string>& truck
       UploadState& state = version.committed.state;
       if (state.policy.content.empty() || !*records) continue;
       if (std::optional<Hold> hold = decode_tagged<Hold>(to_bytes(state.policy.content))) {
-        hold->revision = state.policy.revision;
+        hold->reserved_revision = state.policy.reserved_revision;
         (*records)->push_back({std::move(*hold), std::move(state)});
       } else {
         *records = make_error(ErrorCause::kDamaged, "a stored hold is malformed");
@@ -134,14 +135,18 @@ void read_holds(Context& context, const std::optional<std::string>& truck,
 void read_retention_rules(Context& context, Callback<catalog::RetentionRules> callback) {
   read_checked_versions(
       context, {make_retention_key()},
-      [callback = std::move(callback)](const Expected<std::vector<ListedVersion>>& records) {
+      [&context,
+       callback = std::move(callback)](const Expected<std::vector<ListedVersion>>& records) {
         if (!records) {
           return callback(
               make_unexpected(describe_read_failure("retention rules", records.error())));
         }
         const storage::PolicyState& policy = records->front().committed.state.policy;
         Expected<catalog::RetentionRules> rules = catalog::decode_retention_rules(policy.content);
-        if (rules) rules->revision = policy.revision;
+        if (rules) {
+          rules->revision = policy.revision;
+          rules->tag = {policy.reserved_revision, estimate_save_unix_seconds(context)};
+        }
         callback(std::move(rules));
       });
 }
@@ -206,11 +211,11 @@ void write_policy_record(Context& context, const VersionKey& key, std::string co
        callback = std::move(callback)](Expected<std::vector<ListedVersion>> records) {
         if (!records) return callback(make_unexpected(records.error()));
         UploadState& state = records->front().committed.state;
-        if (expected_revision && state.policy.revision != *expected_revision) {
+        if (expected_revision && state.policy.reserved_revision != *expected_revision) {
           return callback(make_error(ErrorCause::kUnavailable,
-                                     "another change has replaced revision {} by {}, so this one "
-                                     "is not applied; check it, and repeat the command",
-                                     *expected_revision, state.policy.revision));
+                                     "another change has begun since the read, with revision {}, "
+                                     "so this one is not applied; check it, and repeat the command",
+                                     state.policy.reserved_revision));
         }
         replace_policy_record(context, key, std::move(state), content, callback);
       };

@@ -33,7 +33,7 @@ void read_retention_rules(Context& context, Callback<catalog::RetentionRules> ca
 enum class PolicyWrites : std::uint8_t { kHolds, kHoldAdditions, kRetention };
 void complete_policy_writes(Context& context, PolicyWrites selection, const Callback<>& callback);
 
-// Returns the new revision.
+// Returns the new revision. `expected_revision` is the highest reserved one.
 void write_policy_record(Context& context, const VersionKey& key, std::string content,
                          std::optional<std::uint64_t> expected_revision,
                          Callback<std::uint64_t> callback);
