@@ -102,5 +102,7 @@ The gap record stays in every case, since the log may have had lines after its c
 
 - A copy that the agent cannot find, read or decode: no reader can search every destination and format that a script may choose.
 - The copies of a log that had no generation at the stop, or that has regrown with all captured bytes. Nothing starts a search for them.
+- The copies of a log that was empty when the agent was suspended, and that `copytruncate` has rotated since. Its open source shows no truncation.
+  The same test found that rotations by deletion were not counted; they are now.
 - The files between two renames under a suspended agent, if the directory has no inotify watch, or the agent is killed after it has stored the move and before its search.
   Likewise if the first file was written after the second one, or after its `renamecopy` into a directory that no configuration names. These stay without a gap record.

@@ -70,7 +70,7 @@ SpoolChanges DirectoryWatcher::read_changes() {
     // A scan forgets the files under the old name.
     changes.needs_scan |= is_directory && (event.mask & IN_MOVED_FROM) != 0;
     changes.paths[directory->second + event.name] = is_directory;
-    if (!is_directory && (event.mask & IN_MOVED_FROM) != 0)
+    if (!is_directory && (event.mask & (IN_MOVED_FROM | IN_DELETE)) != 0)
       changes.renamed_paths.push_back(directory->second + event.name);
   };
   for (int count = 0; count < kMaxReadCount && read_inotify_events(inotify_, add_event); ++count) {

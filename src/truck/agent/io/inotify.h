@@ -19,7 +19,7 @@ bool read_inotify_events(const FileDescriptor& inotify,
 
 struct SpoolChanges {
   std::map<std::string, bool> paths;       // Whether each is a directory.
-  std::vector<std::string> renamed_paths;  // The old path of each rename of a file.
+  std::vector<std::string> renamed_paths;  // The old path of each renamed or deleted file.
   bool has_lost_events = false;
   bool needs_scan = false;
 };

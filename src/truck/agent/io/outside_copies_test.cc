@@ -217,6 +217,20 @@ TEST_P(SuspendedAgentTest, GenerationsBetweenRotationsAreSavedOnce) {
   EXPECT_THAT(list_complete_versions("engine.log"), testing::ElementsAre("sent", "latest"));
 }
 
+TEST_P(SuspendedAgentTest, GenerationBetweenTwoDeletionsIsSaved) {
+  for (const std::string content : {"second", "latest"}) {
+    const auto time = last_write_time(path_);
+    const auto copy_path = near_.directory / fmt::format("old/engine.log.{}", next_index_--);
+    copy_file(path_, copy_path);
+    last_write_time(copy_path, time);
+    remove(path_);
+    spool_.write_file("engine.log", content);
+    last_write_time(path_, time + std::get<Duration>(GetParam()));
+  }
+  run_agent(1min);
+  expect_unread_copies({"second"});
+}
+
 TEST_P(SuspendedAgentTest, RestartAfterTheSearchSavesNoGenerationAgain) {
   std::ofstream writer(path_, std::ios::app);  // It keeps the first generation incomplete.
   for (const std::string content : {"second", "latest"}) rotate_log(content);
