@@ -598,7 +598,7 @@ those written during the work on 0.2.1 are in `tests/reproductions` of commits 9
 - [A log that a power loss returns to its earlier generation ranks below the lost generation](bugs/rotated_log_is_not_its_latest_version.md)
 - [`fleet renew` did not name a forgotten truck during a rotation](bugs/rotation_omits_forgotten_truck.md)
 - [Rotating a log that is updated in place uploads a needless backup](bugs/rotation_publishes_backup_of_updated_log.md)
-- [Fast trucks collapse the throughput of a saturated server link](bugs/saturated_server_link_collapses_throughput.md)
+- [Fast trucks collapse the throughput of a saturated server link (open)](bugs/saturated_server_link_collapses_throughput.md)
 - [A saved file that is sent again opens at offset 0 beside a full replica](bugs/saved_file_opens_at_zero_beside_full_replica.md)
 - [A saved and evicted file reopened at offset 0](bugs/saved_file_reopens_at_zero.md)
 - [A saved on_request file stayed in the spool](bugs/saved_file_stays_after_its_request.md)
