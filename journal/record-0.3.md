@@ -79,6 +79,20 @@ finding 1 predicts. The checker accepts them only for 2 s, so it keeps reporting
 The shift change passed with `--export`, and so did its `upgrade` scenario at a load average of 100 to 200. At 360 that scenario failed three checks: a stalled server made
 two replicas unavailable, so three files became second versions, as the guarantees allow, four were late, and four commands got exit code 75.
 
+## The repeat
+
+After the last fixes, at 578ad2f3, the same scripts ran again with the 60 s deadline for repairs: twelve histories with **1,255 faults**, at a load average of 45 to 190 but for the overload's,
+and the audits with 300 more. No confirmed byte was lost. Nine histories passed, and so did the audits of joins, failovers (longest gap 1.07 s), the shift change, its upgrade and the zone's loss. Four runs failed:
+
+| Run | Report | Cause |
+|---|---|---|
+| Chunks, seed 4 | A saved log is absent | It is complete, with its hash, under its rotated name `NAME.log.1`, and all its bytes are a partial version of `NAME.log`. The agent was killed after the rotation, while one server was down, another just restored, and the archive just back. By reading, its next run could not confirm the version's order, and then takes the file's present name. That was not reproduced |
+| Handoffs, seed 8 | Two `send`s open a saved file at 0 | They began 2.3 and 3.6 s after an outage of the archive, as finding 1 predicts |
+| Disks, seed 11 | One `send` opens at 0, and 1.5 s later at the file's end | One replica had read errors, and a link was cut. Not traced |
+| Cells | Median shares of 1.48 with stripped options, and 1.21 beside BBR | Beside CUBIC and Reno they were 0.96 and 0.95. A package's build and test ran at the same time; see finding 3 |
+
+So P4's resumption and P6 are not met in every run. The checker again reported every tampering but the four named above.
+
 ## Promises that no record checked
 
 - **Scale:** 9,000 joins a second against 200,000 connections, and every limit on memory, connections and counts.

@@ -57,13 +57,27 @@ The first and the last window, of the two servers that never restart:
   **That is not proved.** With 512 MiB the heap is ordinary, and the servers had 111 and 123 MB after 11 minutes.
 
 A run of 10 minutes with `--memory-mib 256 --max-age 60 --catalog-delay 20` ended normally, with 30 faults, 12,051 files and no wrong answer. It was meant to fill the caches early, but its memory
-still rose, from about 70 to 88 MB between the windows, and one server's open files from 80 to 100. **So no run has yet shown a server's memory level.** The next step is an hour with `--memory-mib 256`,
-under heaptrack if it still grows.
+still rose, from about 70 to 88 MB between the windows, and one server's open files from 80 to 100. So that run did not show a server's memory level either.
 
 **An agent's memory** moves up and down between 14 and 28 MB, and its heap is trimmed in steps of 8 MiB. That exceeds the tolerance of 2 MB, so the criterion cannot tell it from a leak of a few MB an hour.
 
 **The catalog's roots** are never deleted, since a slow writer could create a deleted number again ([holds-and-segments.md](holds-and-segments.md)). The soak adds 130 a minute. With default settings that is two a day
 for each active truck: 88 million objects a year at the target. Anonymous entries also stay for each deleted file. Both are in the archive, and neither raised the rate of requests.
+
+## Two full hours
+
+Two runs of an hour at 006b31c8 ran side by side, one with the default `limits.memory` and one with 512 MiB. Each had 180 faults and saved 73,496 files, and **no answer was wrong.**
+
+| First and last window | Default | 512 MiB | Verdict |
+|---|---|---|---|
+| Servers' memory, MB | 543 to 604; 544 to 623 | 145 to 165; 139 to 157 | **Grows**, by 11 to 15%, where 10% is allowed |
+| Agents' memory | One of three fails, 16 to 24 MB | Two fail, 22 to 25 and 13 to 21 MB | **Fails** |
+| Open files | 74 to 84; 85 to 84 | 71 to 78; 80 to 82 | **One fails** |
+| Index, data directory, threads, objects, requests, times to saved | | | Level |
+
+**So the soak fails its criterion.** heaptrack followed one server of a third run from its 12th minute to its 25th. Of the 72 MB that were allocated in that time and still live, 21 were two running reads, 17
+`RecentChanges`, 7 peer buffers, 7 the segment cache and 5 the digests of `ChangeMerger`. Each has a limit, and the digests take hours to reach theirs of 17 MiB. That fits a slow approach to a
+bound, but it does not exclude a leak of 1 MB a minute. A run of a day would tell.
 
 ## Also seen
 
