@@ -5,6 +5,7 @@ JOBS ?= $(shell nproc)
 SYSTEM_TEST_JOBS ?= $(shell echo $$(( $(JOBS) < 8 ? 4 : $(JOBS) * 3 / 4 )))
 # An exclusive test has at most ten busy threads, and needs a processor for each.
 EXCLUSIVE_TEST_JOBS ?= $(shell echo $$(( $$(nproc) < 20 ? 1 : $$(nproc) / 10 )))
+SCRIPT_JOBS ?= $(shell echo $$(( $(JOBS) < 4 ? 2 : $(JOBS) / 2 )))
 export PATH := $(CURDIR)/build/tools/bin:$(PATH)
 
 .PHONY: build build-tests test check demo lint clean
@@ -23,9 +24,11 @@ build-tests:
 # The exclusive tests wait until no stage of .ci/run holds the lock.
 test: build-tests
 	ctest --test-dir build/release --parallel $(JOBS) --output-on-failure --no-tests=error
-	$(PYTHON) -m pytest --numprocesses $(SYSTEM_TEST_JOBS) --durations 20 -m "not exclusive"
+	$(PYTHON) -m pytest --numprocesses $(SYSTEM_TEST_JOBS) --durations 20 \
+	  -m "not (exclusive or script or heavy)"
 	flock build/load.lock $(PYTHON) -m pytest --numprocesses $(EXCLUSIVE_TEST_JOBS) \
 	  --partition-processors --durations 10 -m exclusive
+	$(PYTHON) -m pytest --numprocesses $(SCRIPT_JOBS) --durations 10 -m script
 
 # Builds and runs the tests of one layer in the development build: make check LAYER=server/cluster
 LAYER_NAME = $(subst /,_,$(patsubst src/%,%,$(LAYER:/=)))

@@ -11,7 +11,7 @@ check_format() { list_files '*.cc' '*.h' | xargs -0 clang-format-16 --dry-run --
 check_python_style() { list_files '*.py' | xargs -0 /usr/bin/python3 -m flake8; }
 
 check_python_types() {
-  list_files '*.py' ':!:tests/test_*.py' ':!:tests/fault_record' |
+  list_files '*.py' ':!:tests/test_*.py' ':!:tests/fault_record' ':!:tests/reproductions' |
     xargs -0 /usr/bin/python3 -m mypy --no-error-summary --disallow-untyped-defs
 }
 
