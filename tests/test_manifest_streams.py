@@ -1,11 +1,15 @@
 """What the first start after an upgrade, and a restart with a slow archive, wait for."""
 
+import contextlib
+import time
+
 import pytest
 
 from harness.agents import save_through_agent
 from harness.export_checks import (check_downloads, export_files, make_config, wait_for_eviction,
                                    write_files)
-from harness.ingest_tier import IngestTier
+from harness.fault_cluster import FAKETIME_LIBRARY
+from harness.ingest_tier import IngestTier, list_uploads
 from harness.releases import get_previous_binary
 from harness.s3_stub import S3Stub, make_error
 from test_archive import remove_file, run_get
@@ -107,17 +111,37 @@ def test_old_disks_of_the_previous_release_take_uploads_and_find_hidden_manifest
     wait_for_archive_check(tier)
 
 
+@contextlib.contextmanager
+def freeze_date(unix_seconds):
+    """Applies to the processes that start meanwhile. With None, they have the real date."""
+    with pytest.MonkeyPatch.context() as patch:
+        if unix_seconds is not None:
+            for name, value in {
+                    "LD_PRELOAD": FAKETIME_LIBRARY, "TZ": "UTC", "NO_FAKE_STAT": "1",
+                    "FAKETIME": time.strftime("%F %T", time.gmtime(unix_seconds)),
+                    "FAKETIME_DONT_FAKE_MONOTONIC": "1",
+                    "FAKETIME_FORCE_MONOTONIC_FIX": "0"}.items():
+                patch.setenv(name, str(value))
+        yield
+
+
+@pytest.mark.parametrize("interval_s", [None, -2, 0, 2])
 @pytest.mark.parametrize("server_count", [1, 3])
-def test_an_ordinal_that_the_previous_release_has_reused_keeps_its_file(testbed, server_count):
+def test_an_ordinal_that_the_previous_release_has_reused_keeps_its_file(testbed, server_count,
+                                                                        interval_s):
+    """`interval_s` separates the dates of the two completions; None leaves it to the machine."""
     new_binary, stub = testbed.binary, S3Stub(testbed)
     testbed.binary = get_previous_binary()
     tier = IngestTier(testbed, make_config(stub), server_count)
     export_from_agent(tier, "clip")
-    with use_other_hosts(testbed, tier):
+    now = time.time()
+    dates = (None, None) if interval_s is None else (now + 3, now + 3 + interval_s)
+    with freeze_date(dates[0]), use_other_hosts(testbed, tier):
         files = export_files(tier, {"clip": 1000}, seed=5)
         assert remove_file(tier.servers[0], files).returncode == 0
     stub.intercept_request = lambda request: make_error(503, "SlowDown")
-    tier.start()
+    with freeze_date(dates[1]):
+        tier.start()
     tier.send_files(files)
     assert [server.process.stop() for server in tier.servers] == [0] * server_count
     stub.intercept_request = lambda request: None
@@ -129,6 +153,22 @@ def test_an_ordinal_that_the_previous_release_has_reused_keeps_its_file(testbed,
     tier.restart_with_config(make_config(stub, "rebuild_index = true"))
     wait_for_archive_check(tier)
     check_downloads(tier.servers[0], files)
+
+
+@pytest.mark.parametrize("server_count", [1, 3])
+def test_a_removal_by_the_previous_release_covers_the_completion_that_it_archived(testbed,
+                                                                                  server_count):
+    new_binary, stub = testbed.binary, S3Stub(testbed)
+    testbed.binary = get_previous_binary()
+    tier = IngestTier(testbed, make_config(stub), server_count)
+    export_from_agent(tier, "clip")
+    files = export_files(tier, {"clip": 1000}, seed=5)
+    with use_other_hosts(testbed, tier):
+        assert remove_file(tier.servers[0], files).returncode == 0
+    testbed.binary = new_binary
+    tier.start()
+    wait_for_archive_check(tier)
+    assert len(list_uploads(tier.servers[0])) == 1
 
 
 @pytest.mark.parametrize("server_count", [1, 3])

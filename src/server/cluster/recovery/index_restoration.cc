@@ -28,17 +28,22 @@ bool may_be_superseded(const UploadState& archived) {
          ordinal.value % (1U << upload::Ordinal::kStepBits) != 0;
 }
 
-// The servers saved the version again before they had read `archived`. Release 0.2.1 left only the
-// dates as evidence of that.
-bool has_reused_ordinal(const UploadState& committed, const UploadState& archived) {
+// The servers may have saved the version again before they had read `archived`. Release 0.2.1 left
+// only dates, in whole seconds, as evidence of that. For a completion that it has not archived,
+// only a later attempt with a later date shows that `archived` is the newer state.
+bool may_have_reused_ordinal(const UploadState& committed, const UploadState& archived) {
   if (!committed.is_complete()) return false;
   const storage::Completion& latest = committed.completions.back();
-  const auto is_earlier = [&](const storage::Completion& completion) {
-    return completion.unix_seconds < latest.unix_seconds;
+  const bool is_in_old_manifest = committed.archived_attempt >= latest.attempt &&
+                                  committed.manifest &&
+                                  committed.manifest->stream == catalog::kTimeKeyedStream;
+  const auto may_be_earlier = [&](const storage::Completion& completion) {
+    if (is_in_old_manifest) return completion.unix_seconds < latest.unix_seconds;
+    return completion.attempt <= latest.attempt || completion.unix_seconds <= latest.unix_seconds;
   };
   return latest.attempt.migrated_generation == 0 && latest.attempt <= archived.latest_attempt &&
          (storage::is_upgrade_name_ordinal(latest.attempt.ordinal) ||
-          std::ranges::all_of(archived.completions, is_earlier));
+          std::ranges::all_of(archived.completions, may_be_earlier));
 }
 
 UploadState keep_pending_event(const UploadState& local, UploadState archived) {
@@ -89,7 +94,7 @@ void IndexRestoration::restore_version(const catalog::Version& version,
   read_version(context_, version.key, SyncGoal::kState,
                [this, version, callback](const Expected<CommittedVersion, SyncFailure>& committed) {
                  if (!committed) return callback(make_unexpected(committed.error().error));
-                 if (!has_reused_ordinal(committed->state, version.state))
+                 if (!may_have_reused_ordinal(committed->state, version.state))
                    return merge_version(version, callback);
                  // Even without a tombstone, a merge would lower the date of the completion.
                  callback(version.state.is_covered(committed->state.completions.back().attempt) &&
