@@ -77,7 +77,7 @@ void Pipeline::process(TimePoint now) {
                                                             kTransfersPerMillisecond);
     const TimePoint deadline = dispatcher_.update_transfers();
     next_update_time_ = std::min(next_update_time_, std::max(deadline, earliest_update_time_));
-    if (needs_record_cleanup_ && !captures_.has_candidates()) {
+    if (needs_record_cleanup_ && !captures_.has_scanned_candidates()) {
       forget_vanished_files(last_scan_.value());
     }
   }
@@ -109,7 +109,7 @@ void Pipeline::handle_volume_readings() {
 }
 
 bool Pipeline::is_settled() const {
-  return scanner_.has_observed_changes() && !captures_.has_candidates() &&
+  return scanner_.has_observed_changes() && !captures_.has_scanned_candidates() &&
          last_scan_.value().volume_change_count == context_.volumes.get_change_count() &&
          std::ranges::none_of(dispatcher_.list_transfers(), [](const Transfer* transfer) {
            return transfer->get_outcome().has_value();

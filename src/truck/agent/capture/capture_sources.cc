@@ -14,6 +14,13 @@ constexpr Duration kOpenCopyTimeout = 1min;
 constexpr std::size_t kMaxCandidateCount = 1024;
 constexpr std::size_t kMaxRetainedLogCount = 1024;  // Each holds a descriptor.
 
+// As a copy, an expendable file has the protection of its log.
+std::optional<PathPattern> find_rule_pattern(const RuleSet& rules, const std::string& path) {
+  const Rule& rule = rules.find_rule(path);
+  if (&rule == &rules.default_rule || rule.is_expendable) return std::nullopt;
+  return rule.pattern;
+}
+
 }  // namespace
 
 // The watch of a directory reports no write until the writer closes the file.
@@ -96,6 +103,7 @@ bool CaptureTable::route_observation(const std::string& path, const std::optiona
     if (candidate.path != path && !candidate.is_recovered && !candidate.log_name.empty())
       candidate.log_name = path;
     candidate.path = path;
+    candidate.rule_pattern = find_rule_pattern(context_.config.spool.rules, path);
     is_routed = true;
     next_match_time_ = {};
     schedule_update();
@@ -110,6 +118,8 @@ bool CaptureTable::offer_file(const std::string& path, const QueuedFile& file,
                             .observation_time = context_.now,
                             .modification_time = file.modification_time,
                             .log_name = log_name};
+  if (!generations_.empty())
+    candidate.rule_pattern = find_rule_pattern(context_.config.spool.rules, path);
   bool is_source = false;
   bool is_copy = false;
   for (const Generation& generation : generations_) {
@@ -165,15 +175,24 @@ void CaptureTable::release_source(Generation& generation, bool is_superseded) {
 
 bool CaptureTable::may_end_generation(const Generation& generation) {
   const CaptureHeader& header = generation.get_header();
-  if (!has_scanned_spool_ || is_stopping_) return false;
+  if (!has_scanned_spool() || is_stopping_) return false;
   schedule_update(context_.now + kMatchInterval);
+  const TimePoint copy_deadline =
+      std::max(generation.modification_time, first_scan_end_time_) + kCopyTimeout;
   return (context_.now >= generation.modification_time + kCopyTimeout ||
           generation.read_time == TimePoint{}) &&
          !(header.source_stat && context_.volumes.may_be_on_absent_volume(header.path)) &&
          std::ranges::none_of(candidates_, [&](const SourceCandidate& candidate) {
            return is_last_source(header, candidate.path, candidate.stat) ||
-                  may_be_copy(header, candidate);
+                  (candidate.observation_time <= copy_deadline && may_be_copy(header, candidate));
          });
+}
+
+// A file that is renamed after the scan keeps its modification time.
+bool CaptureTable::has_scanned_candidates() const {
+  return std::ranges::any_of(candidates_, [this](const SourceCandidate& candidate) {
+    return std::min(candidate.observation_time, candidate.modification_time) <= last_scan_end_time_;
+  });
 }
 
 void CaptureTable::match_candidates() {
@@ -183,7 +202,7 @@ void CaptureTable::match_candidates() {
   next_match_time_ = context_.now + kMatchInterval;
   MatchJob job{make_settings(), {candidates_.begin(), candidates_.end()}};
   job.log_names = list_log_names();
-  job.matches_copies = has_scanned_spool_;
+  job.matches_copies = has_scanned_spool();
   std::vector<Generation*> waiting_generations;
   for (Generation& generation : generations_) {
     if (generation.awaits_source() && !generation.is_busy) {
@@ -213,15 +232,16 @@ void CaptureTable::handle_match(const SourceMatch& match,
   if (!is_unmodified(position->stat, match.candidate.stat)) position->modification_time = now;
   position->stat = match.candidate.stat;
   position->file = match.candidate.file;
+  position->follows_source_loss = match.candidate.follows_source_loss;
   const Duration age = now - position->observation_time;
   // An ordinary file needs no upload before its close, but a log needs its capture at once.
   const bool may_be_copy = match.resembles_generation ||
                            (position->log_name.empty() && match.is_closed && !match.is_missing);
-  const bool has_waited = has_scanned_spool_ && age >= kCopyTimeout && match.is_closed &&
+  const bool has_waited = has_scanned_spool() && age >= kCopyTimeout && match.is_closed &&
                           now >= position->modification_time + kCopyTimeout;
   if (!match.reader &&
       ((match.is_missing && has_moved) ||
-       (may_be_copy && !has_waited && (age < kOpenCopyTimeout || !has_scanned_spool_))))
+       (may_be_copy && !has_waited && (age < kOpenCopyTimeout || !has_scanned_spool()))))
     return;
   SourceCandidate candidate = std::move(*position);
   candidates_.erase(position);

@@ -224,7 +224,8 @@ void CaptureTable::handle_write(std::uint64_t inode) {
 }
 
 void CaptureTable::handle_scan_end() {
-  has_scanned_spool_ = true;
+  last_scan_end_time_ = context_.now;
+  first_scan_end_time_ = std::min(first_scan_end_time_, context_.now);
   next_match_time_ = {};
   schedule_update();
 }
@@ -414,7 +415,7 @@ void CaptureTable::prepare_stop() {
 }
 
 bool CaptureTable::is_settled() const {
-  return is_loaded_ && candidates_.empty() && !is_syncing_ &&
+  return is_loaded_ && !has_scanned_candidates() && !is_syncing_ &&
          (!generations_.empty() || cleanup_time_ > context_.now) &&
          std::ranges::none_of(generations_, [this](const Generation& generation) {
            return generation.is_removed ||

@@ -62,9 +62,10 @@ class CaptureTable final : public Task {
 
   // Reads and syncs each log once more, and starts no other work.
   void prepare_stop();
-  // No file waits for a decision, and no generation for its end or its removal.
+  // No scanned file waits for a decision, and no generation for its end or its removal.
   [[nodiscard]] bool is_settled() const;
-  [[nodiscard]] bool has_candidates() const { return !candidates_.empty(); }
+  // A file that existed at the end of the last scan may yet turn out to be a log or a copy.
+  [[nodiscard]] bool has_scanned_candidates() const;
   [[nodiscard]] bool is_flushed() const;
   [[nodiscard]] std::vector<OpenLog> list_open_logs() const;
 
@@ -82,6 +83,7 @@ class CaptureTable final : public Task {
 
   [[nodiscard]] CaptureSettings make_settings() const;
   void schedule_update(TimePoint time = {}) { deadline_ = std::min(deadline_, time); }
+  [[nodiscard]] bool has_scanned_spool() const { return first_scan_end_time_ != kNever; }
   void start_loading();
   void finish_loading(LoadResult result);
   Generation& add_generation(GenerationState state, std::string text = {});
@@ -126,12 +128,13 @@ class CaptureTable final : public Task {
   std::optional<Error> load_error_;
   bool is_loading_ = false;
   bool is_loaded_ = false;
-  bool has_scanned_spool_ = false;
   bool is_matching_ = false;
   bool is_syncing_ = false;
   bool is_stopping_ = false;
   TimePoint deadline_;
   TimePoint load_time_;
+  TimePoint first_scan_end_time_ = kNever;
+  TimePoint last_scan_end_time_ = kNever;
   TimePoint cleanup_time_;  // Of the directory, once no generation is left.
   TimePoint next_match_time_;
   TimePoint next_sync_time_;

@@ -129,14 +129,19 @@ Expected<> LogReader::find_path(SpoolFileSystem& spool, const std::string& other
 Expected<> LogReader::update_content(const CaptureSettings& settings, const ReadRequest& request) {
   // Both precede the stat, which then includes every earlier write and truncation.
   const bool is_armed = source_.watch->arm_token();
-  state_.is_closed = request.probes_writers &&
-                     probe_writers(*source_.file, settings.detects_writers).value_or(true);
+  const bool was_closed = std::exchange(
+      state_.is_closed, request.probes_writers &&
+                            probe_writers(*source_.file, settings.detects_writers).value_or(true));
   const Expected<FileVersion> version = read_version(*source_.file);
   HAUL_TRY(version);
   const FileStat& stat = version->stat;
+  // Only a poll probes the writers. Between polls, its results hold until the source changes.
+  const bool keeps_results = !request.is_poll && !request.was_written && state_.version == *version;
+  if (keeps_results) state_.is_closed = was_closed;
   const bool is_modified = !is_unmodified(stat, std::exchange(state_.version, *version).stat);
   const bool was_verified = std::exchange(state_.is_verified, false);
-  const bool is_finished = state_.is_closed && request.settled_version == *version;
+  const bool is_finished =
+      state_.is_closed && (keeps_results ? was_verified : request.settled_version == *version);
   if (!source_.watch->is_intact()) return make_truncation_error();
   if (header_.is_source_short) {
     if (is_modified) return make_truncation_error();

@@ -48,7 +48,7 @@ struct GenerationState {
   bool is_in_spool = false;
   bool is_deleted = false;
   bool has_link = false;   // ReadRequest::other_path leads to the source too.
-  bool is_closed = false;  // False unless its writers were probed.
+  bool is_closed = false;  // False unless the last poll has probed its writers.
   bool is_behind = false;  // The last job stopped before the end of the source.
   // The header is complete, and every byte was compared while the source had `version`.
   bool is_verified = false;

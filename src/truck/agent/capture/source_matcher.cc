@@ -1,7 +1,10 @@
 #include "truck/agent/capture/source_matcher.h"
 
+#include <absl/strings/ascii.h>
+
 #include <algorithm>
 #include <deque>
+#include <filesystem>
 
 #include "truck/agent/capture/copy_identity.h"
 #include "truck/agent/core/spool_path.h"
@@ -13,6 +16,28 @@ namespace {
 
 constexpr std::uint64_t kComparedSize = 4 * kKibibyte;
 constexpr std::size_t kMaxSearchedEntryCount = 100'000;
+
+// True for "front_1.jpg" and the log "front.log", but not for "front.log.1.bak" or "front.1".
+bool has_other_file_type(const std::filesystem::path& path, const std::filesystem::path& log_name) {
+  const std::string extension = path.extension();
+  return extension.size() > 1 && absl::ascii_isalpha(extension[1]) &&
+         (!log_name.has_extension() ||
+          path.filename().native().find(log_name.extension().native()) == std::string::npos);
+}
+
+// Its directory gives the file a rule that the log does not have.
+bool has_own_rule(const SourceCandidate& candidate, const std::string& log_name) {
+  const std::optional<PathPattern>& pattern = candidate.rule_pattern;
+  return pattern && !pattern->matches_file(log_name) &&
+         !pattern->matches_file(get_directory(log_name) + get_base_name(candidate.path));
+}
+
+// The source must be as its reader last saw it, since it may have been truncated afterwards.
+bool exceeds_intact_source(const GenerationState& state, const SourceCandidate& candidate) {
+  if (!state.source || candidate.stat.size <= state.version.stat.size) return false;
+  const Expected<FileStat> stat = state.source->read_stat();
+  return stat && is_unmodified(*stat, state.version.stat);
+}
 
 // Compares the end of the common range, without trailing zeros: a program that copies a file may
 // set its size first, and a preallocated log is written after its copy.
@@ -80,7 +105,8 @@ void open_candidate(const CaptureSettings& settings, SourceMatch& match) {
   match.is_missing = !candidate.file;
   if (match.is_missing) return;
   match.is_closed = probe_writers(*candidate.file, settings.detects_writers).value_or(true);
-  candidate.stat = candidate.file->read_stat().value_or(candidate.stat);
+  const FileStat stat = candidate.file->read_stat().value_or(candidate.stat);
+  match.has_grown = stat.size > std::exchange(candidate.stat, stat).size;
 }
 
 void match_last_source(const MatchJob& job, const std::shared_ptr<LogReader>& reader,
@@ -128,7 +154,8 @@ bool is_last_source(const CaptureHeader& header, const std::string& path, const 
 bool may_be_copy(const CaptureHeader& header, const SourceCandidate& candidate) {
   const bool is_rotated_copy =
       is_rotated_path(candidate.path, header.name) && !candidate.is_at_log_name &&
-      candidate.stat.modification_time_ns >= header.first_modification_time_ns;
+      candidate.stat.modification_time_ns >= header.first_modification_time_ns &&
+      !has_other_file_type(candidate.path, header.name) && !has_own_rule(candidate, header.name);
   return header.stat.size > 0 && !header.has_ended &&
          (is_rotated_copy || (candidate.is_recovered && candidate.log_name == header.name));
 }
@@ -179,11 +206,18 @@ std::vector<SourceMatch> MatchJob::operator()() const {
   for (SourceMatch* match : open_matches) {
     const auto is_similar = [&](const GenerationState& state) {
       return is_copy_of_log(*this, state.header, match->candidate) &&
-             resembles_generation(state, match->candidate);
+             resembles_generation(state, match->candidate) &&
+             !exceeds_intact_source(state, match->candidate);
     };
+    if (match->reader) continue;
+    SourceCandidate& candidate = match->candidate;
+    // A rotation finishes its copy before it truncates the log, so a later write shows a new log.
+    const bool is_new_log =
+        candidate.follows_source_loss && match->has_grown && !candidate.log_name.empty();
+    candidate.follows_source_loss =
+        !is_new_log && std::ranges::any_of(readers, is_similar, &LogReader::get_state);
     match->resembles_generation =
-        !match->reader && (std::ranges::any_of(open_generations, is_similar) ||
-                           std::ranges::any_of(readers, is_similar, &LogReader::get_state));
+        candidate.follows_source_loss || std::ranges::any_of(open_generations, is_similar);
   }
   return matches;
 }

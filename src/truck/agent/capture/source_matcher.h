@@ -21,6 +21,9 @@ struct SourceCandidate {
   bool is_superseded = false;   // A later file of `log_name` has started a generation.
   bool is_at_log_name = false;  // So it is no copy, even if that name resembles a rotated one.
   bool follows_overwrite = false;
+  std::optional<PathPattern> rule_pattern;  // Of the rule of `path`, if that protects the file.
+  // A job has found it similar to a generation that had already lost its source.
+  bool follows_source_loss = false;
   // Of that generation, if the file has held an earlier one: a lower bound, and an estimate.
   std::optional<std::int64_t> start_time_ns;
   std::optional<std::int64_t> creation_time_ns;
@@ -28,7 +31,7 @@ struct SourceCandidate {
 
 // Whether the file at `path` is the last source of the generation of `header`.
 bool is_last_source(const CaptureHeader& header, const std::string& path, const FileStat& stat);
-// Whether it may be a copy of that generation, by its name and its date.
+// Whether it may be a copy of that generation, by its name, its rule and its date.
 bool may_be_copy(const CaptureHeader& header, const SourceCandidate& candidate);
 
 struct SourceMatch {
@@ -36,6 +39,7 @@ struct SourceMatch {
   bool is_missing = false;
   bool is_closed = false;
   bool resembles_generation = false;  // It may yet become the copy of one.
+  bool has_grown = false;             // Since the previous job.
   std::shared_ptr<LogReader> reader;  // That it continues.
   // It is the log of a generation with these first bytes, and lost the others in a power loss.
   std::uint64_t start_offset = 0;

@@ -366,5 +366,80 @@ TEST_P(SparseLogTest, EachGenerationWithoutACopySurvivesAnOutage) {
 
 INSTANTIATE_TEST_SUITE_P(All, SparseLogTest, testing::Values(100, 300'000));
 
+TEST_F(FollowTest, SnapshotOfALogKeepsItsNameAfterARestart) {
+  config_.spool.rules.rules.insert(config_.spool.rules.rules.begin(), {.pattern = "incidents/*"});
+  start_agent();
+  agent_->set_paused(true);
+  append_line("one");
+  for (const char* path : {"incidents/engine-1.log", "engine-2.txt"})
+    spool_.write_file(path, "one");
+  append_line(" two");
+  stop_agent();
+  spool_.write_file("engine.log", "next");
+  start_agent();
+  agent_->set_paused(false);
+  run_agent(1min);
+  for (const char* path : {"incidents/engine-1.log", "engine-2.txt"})
+    EXPECT_THAT(list_complete_versions(path), testing::ElementsAre("one")) << path;
+}
+
+TEST_F(FollowTest, NumberedLogWithTheHeaderOfAnotherIsCapturedAtOnce) {
+  for (const bool has_source : {true, false}) {
+    const std::string name = has_source ? "engine_1.log" : "engine_2.log";
+    start_agent();
+    if (has_source) append_line("header");
+    run_agent(5s);
+    if (!has_source) resize_file(path_, 0);
+    std::ofstream writer(spool_.directory / name, std::ios::app);
+    for (const char* text : {"header", " line"}) {
+      writer << text << std::flush;
+      run_agent(400ms);
+    }
+    resize_file(spool_.directory / name, 0);
+    run_agent(30s);
+    EXPECT_THAT(list_complete_versions(name), testing::Contains("header line")) << name;
+  }
+}
+
+TEST_F(FollowTest, StreamOfPossibleCopiesDelaysNeitherAGenerationNorADrain) {
+  start_agent();
+  append_line("one");
+  int file_count = 0;
+  const auto write_files_until = [&](const std::function<bool()>& is_done) {
+    for (const int max_count = file_count + 20; file_count < max_count && !is_done();) {
+      spool_.write_file(fmt::format("other/engine.{}", ++file_count), "other bytes");
+      run_agent(1s);
+    }
+    return is_done();
+  };
+  write_files_until([&] { return file_count == 2; });
+  EXPECT_TRUE(write_files_until([&] {
+    bool is_scanned = false;
+    agent_->handle_local_request(now_, control::DrainQuery{1},
+                                 [&](const auto& reply) { is_scanned = reply->drain.is_scanned; });
+    run_agent(10ms);
+    return is_scanned;
+  }));
+  resize_file(path_, 0);
+  EXPECT_TRUE(write_files_until([&] { return !list_complete_versions("engine.log").empty(); }));
+}
+
+TEST_F(FollowTest, BacklogOfGapRecordsTakesOneOrdinalEach) {
+  constexpr std::size_t kGenerationCount = 20;
+  start_agent();
+  agent_->set_paused(true);
+  for (std::size_t index = 0; index <= kGenerationCount; ++index) {
+    spool_.write_file("engine.log", fmt::format("generation {}", index));
+    run_agent(100ms);
+  }
+  run_agent(10s);
+  agent_->set_paused(false);
+  ASSERT_TRUE(run_agent(10min, [&] { return is_empty(spool_.directory); }));
+  EXPECT_EQ(list_complete_versions("engine.log.gap").size(), kGenerationCount);
+  std::set<upload::Ordinal> ordinals;
+  for (const upload::UploadEvent& event : agent_events_) ordinals.insert(event.ordinal);
+  EXPECT_LE(ordinals.size(), 3 * kGenerationCount);
+}
+
 }  // namespace
 }  // namespace haul::agent

@@ -142,5 +142,20 @@ TEST_F(SpaceTest, CopyThatLosesTheNameOfItsLogKeepsItsProtection) {
   EXPECT_EQ(count_drops(kMebibyte), 0U);
 }
 
+TEST_F(SpaceTest, OldestLogsWithoutACaptureAreDeletedFirst) {
+  config_.spool.rules.rules = {
+      {.pattern = "*.log", .settle_time = 1s, .follows = true, .is_expendable = true}};
+  start_agent();
+  for (int index = 0; index < 8; ++index) {
+    const std::string name = fmt::format("{}.log", index);
+    spool_.write_file(name, "line");
+    last_write_time(spool_.directory / name, std::chrono::file_clock::now() - 1h + index * 1s);
+    run_agent(260ms);
+  }
+  EXPECT_EQ(count_drops(4 * 4096), 4U);
+  for (int index = 0; index < 8; ++index)
+    EXPECT_EQ(spool_.has_file(fmt::format("{}.log", index)), index >= 4) << index;
+}
+
 }  // namespace
 }  // namespace haul::agent

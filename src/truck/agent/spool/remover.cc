@@ -28,10 +28,10 @@ Remover::Request Remover::restore_quarantine(const std::string& directory, Handl
   return request;
 }
 
-void Remover::retire_record(std::uint64_t number) {
+void Remover::retire_record(std::uint64_t number, bool has_saved_file) {
   instances_.claim_record(number, [] {});
   add_to_batch(get_directory(instances_.get_record(number).path),
-               [&](Batch& batch) { batch.retired_records.push_back(number); });
+               [&](Batch& batch) { batch.retired_records.emplace_back(number, has_saved_file); });
 }
 
 void Remover::request_sync(const std::string& directory, std::uint64_t device, TimePoint now) {
@@ -93,10 +93,12 @@ void Remover::start_batch(const std::string& directory) {
 
 void Remover::finish_batch(const Batch& batch, const RemovalReport& report) {
   unrestored_paths_.insert(report.unrestored_paths.begin(), report.unrestored_paths.end());
-  for (const std::uint64_t number : batch.retired_records) instances_.release_record(number);
+  for (const auto& [number, has_saved_file] : batch.retired_records)
+    instances_.release_record(number);
   volumes_.hold_records();
-  for (const std::uint64_t number : batch.retired_records) {
-    if (!instances_.is_claimed(number)) instances_.erase_missing_record(number);
+  for (const auto& [number, has_saved_file] : batch.retired_records) {
+    if (instances_.is_claimed(number)) continue;
+    has_saved_file ? instances_.erase_record(number) : instances_.erase_missing_record(number);
   }
   for (std::size_t index = 0; index < report.results.size(); ++index) {
     if (const Request handler = batch.removal_handlers[index].lock()) {

@@ -26,7 +26,8 @@ class Remover {
   [[nodiscard]] Request restore_quarantine(const std::string& directory, Handler handler);
   // Erases an unclaimed record whose file is gone, once a power loss cannot bring the file back.
   // Leaves it to the VolumeTable instead if the file's volume is absent.
-  void retire_record(std::uint64_t number);
+  // Unless the agent itself `has_saved_file`, the later instances of a log take new ordinals.
+  void retire_record(std::uint64_t number, bool has_saved_file = false);
   // Makes the entries durable that `directory` has at `now`.
   void request_sync(const std::string& directory, std::uint64_t device, TimePoint now);
   // Returns null if the syncs that were requested until `time` have ended.
@@ -46,7 +47,7 @@ class Remover {
     std::vector<std::weak_ptr<Handler>> removal_handlers;
     std::vector<std::weak_ptr<Handler>> end_handlers;
     bool searches_directory = false;
-    std::vector<std::uint64_t> retired_records;
+    std::vector<std::pair<std::uint64_t, bool>> retired_records;  // As for retire_record().
     TimePoint first_sync_request_time = kNever;
     std::uint64_t device = 0;
   };

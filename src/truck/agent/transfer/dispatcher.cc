@@ -157,6 +157,8 @@ bool Dispatcher::offer_file(const std::string& path, const QueuedFile& file) {
     log_name = instances.get_record(*number).name;
   } else if (file.rule->follows && !file.is_temporary && !has_backup_suffix(path)) {
     log_name = path;
+  } else if (number) {
+    return false;  // Its upload has begun under its own name, so it is no copy.
   }
   return captures_.offer_file(path, file, file.is_held() ? "" : log_name);
 }

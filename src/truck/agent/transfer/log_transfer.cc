@@ -6,6 +6,17 @@
 #include "truck/agent/spool/scanner.h"
 
 namespace haul::agent {
+namespace {
+
+std::uint64_t create_log_record(InstanceTable& instances, const std::string& name,
+                                const std::string& path) {
+  const std::uint64_t number = instances.create_record(name);
+  instances.mark_followed(number);
+  instances.set_path(number, path);
+  return number;
+}
+
+}  // namespace
 
 LogTransfer::LogTransfer(SpoolContext& context, TransferObserver& observer, CaptureTable& captures,
                          Generation& generation, const QueuedFile& file)
@@ -32,9 +43,9 @@ std::optional<std::uint64_t> LogTransfer::find_stored_record() const {
   InstanceTable& instances = context_.instances;
   const CaptureHeader& header = generation_->get_header();
   if (const auto number = instances.find_record_at(make_capture_path(header.id))) {
+    if (header.has_unknown_order || instances.get_record(*number).is_superseded) return number;
     // The state may have missed the record of an earlier generation.
-    for (auto later = number;
-         !header.has_unknown_order && (later = instances.find_successor(*later));) {
+    for (auto later = number; (later = instances.find_successor(*later));) {
       if (!instances.is_claimed(*later) || instances.get_record(*later).is_superseded) continue;
       instances.erase_record(*number);
       return std::nullopt;
@@ -65,9 +76,7 @@ LogTransfer::~LogTransfer() {
 }
 
 void LogTransfer::create_record(const std::string& name) {
-  claim_record(context_.instances.create_record(name));
-  context_.instances.mark_followed(get_record().number);
-  context_.instances.set_path(get_record().number, get_record_path());
+  claim_record(create_log_record(context_.instances, name, get_record_path()));
 }
 
 std::string LogTransfer::get_record_path() const {
@@ -294,19 +303,27 @@ void LogTransfer::end_generation(TransferOutcome outcome, bool keeps_record) {
   file_.stat = generation.state.version.stat;
   const bool was_saved = generation.is_saved = is_saved();
   const bool is_unused = generation.is_opening && !get_record().upload_id;
+  const bool has_capture = generation.state.capture != nullptr;
   finish(outcome);
-  if (keeps_record || (generation.is_opening && !is_unused))
-    return captures_.remove_generation(generation, [](bool) {});
+  if (keeps_record || (generation.is_opening && !is_unused)) {
+    return captures_.remove_generation(
+        generation, [&instances = context_.instances, has_capture,
+                     header = generation.get_header()](bool is_removed) {
+          // The next start finds the capture again, also after the end of the log's own record.
+          if (has_capture && !is_removed)
+            instances.mark_superseded(
+                create_log_record(instances, header.name, make_capture_path(header.id)));
+        });
+  }
   context_.instances.claim_record(number, [] {});
-  captures_.remove_generation(
-      generation, [&context = context_, number, was_saved, is_unused,
-                   has_capture = generation.state.capture != nullptr](bool is_removed) {
-        context.instances.release_record(number);
-        if (is_unused || (is_removed && was_saved)) return context.instances.erase_record(number);
-        // The next start finds the capture again.
-        has_capture && !is_removed ? context.instances.mark_superseded(number)
-                                   : context.remover.retire_record(number);
-      });
+  captures_.remove_generation(generation, [&context = context_, number, was_saved, is_unused,
+                                           has_capture](bool is_removed) {
+    context.instances.release_record(number);
+    if (is_unused || (is_removed && was_saved)) return context.instances.erase_record(number);
+    // The next start finds the capture again.
+    has_capture && !is_removed ? context.instances.mark_superseded(number)
+                               : context.remover.retire_record(number, was_saved);
+  });
 }
 
 }  // namespace haul::agent
