@@ -85,7 +85,7 @@ void Node::Components::adopt_map(const ClusterMap& map) {
   context.placement = std::make_shared<const Placement>(map);
   context.condition.map_version = map.version;
   context.condition.map_fingerprint = context.placement->get_fingerprint();
-  context.condition.is_map_durable = false;
+  context.condition.is_map_durable = context.condition.has_handed_over_records = false;
   for (const ServerId peer : catch_up_state.adopt_placement(context.placement)) {
     metadata.set_cursor(peer, {}, 0);
   }
@@ -132,7 +132,8 @@ void Node::Components::update_condition() {
   ServerCondition& condition = context.condition;
   const auto get_flags = [&] {
     return std::tuple(condition.is_caught_up, condition.is_rebuilding, condition.is_congested,
-                      condition.is_map_durable, condition.is_in_check_period);
+                      condition.is_map_durable, condition.is_in_check_period,
+                      condition.has_handed_over_records);
   };
   const auto previous_flags = get_flags();
   if (condition.cluster_id != metadata.get_cluster_id()) {
@@ -141,6 +142,7 @@ void Node::Components::update_condition() {
     manifest_cursors.load_cursors();
     if (!context.config.is_single) restart_exchanges();
   }
+  catch_up_state.set_history_sources(!metadata.is_uninitialized(), context.archive != nullptr);
   if (has_read_latest_map_ && !metadata.is_uninitialized()) catch_up_state.confirm_map();
   condition.is_map_durable |= context.placement && metadata.is_durable();
   condition.is_recovered_voter = voter.is_recovered();
@@ -151,6 +153,7 @@ void Node::Components::update_condition() {
   condition.is_rebuild_local = !context.recovery.is_rebuild_requested();
   condition.is_caught_up = catch_up_state.is_caught_up();
   condition.is_rebuilding = context.recovery.is_rebuild_requested() || restoration.is_needed();
+  condition.has_handed_over_records = audit.has_handed_over_records();
   condition.has_lost_data = restoration.has_lost_data();
   condition.is_congested = writers.get_buffered_bytes() * (condition.is_congested ? 3 : 2) >
                            context.config.max_replica_buffered_bytes;
@@ -396,6 +399,12 @@ std::string Node::Components::find_unready_cause() const {
   if (const std::optional<Error> error = context.find_suspension()) {
     return error->message +
            (restoration.get_failure().empty() ? "" : ": " + restoration.get_failure());
+  }
+  if (catch_up_state.has_partition_awaiting_records()) {
+    return fmt::format(
+        "catching up: the replicas of some trucks have lost their history, and wait for the "
+        "records on the disks of {}; start those servers, or remove them as lost",
+        fmt::join(restoration.list_awaited_servers(), ", "));
   }
   if (context.condition.is_in_check_period) return "reading the export target's latest manifests";
   if (context.placement->is_voter(context.self) && !voter.is_recovered()) {

@@ -35,6 +35,12 @@ Expected<> load_bucket_file(const std::filesystem::path& path, DocumentTable& ta
 
 }  // namespace
 
+bool has_document_files(const std::filesystem::path& directory) {
+  std::error_code error;
+  return !std::filesystem::is_empty(directory, error) &&
+         error != std::errc::no_such_file_or_directory;
+}
+
 std::vector<Error> load_document_files(const std::filesystem::path& directory,
                                        DocumentTable& table) {
   std::vector<Error> errors;

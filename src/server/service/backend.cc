@@ -6,6 +6,7 @@
 
 #include "os/runtime/boot_clock.h"
 #include "os/runtime/thread_disk.h"
+#include "server/fleet/document_files.h"
 #include "server/storage/format_file.h"
 
 namespace haul::server {
@@ -96,6 +97,8 @@ Expected<std::unique_ptr<Backend>> Backend::open(runtime::EventLoop& loop, const
   cluster_config.node.loss_message = marker->describe_loss();
   backend->start_restore_detector();
   cluster_config.node.may_be_restored = backend->restore_detector_->may_be_restored();
+  cluster_config.node.has_documents =
+      fleet::has_document_files(settings.startup.data_directory / fleet::kDocumentDirectory);
   backend->node_config_ = cluster_config.node;
   backend->is_single_ = !cluster_config.is_enabled();
   auto cluster =

@@ -3,6 +3,7 @@
 #include <absl/time/clock.h>
 #include <spdlog/spdlog.h>
 
+#include "server/fleet/document_files.h"
 #include "server/service/archive_routes.h"
 
 namespace haul::server {
@@ -31,7 +32,7 @@ FleetService::FleetService(runtime::EventLoop& loop, Backend& backend,
              std::bind_front(&Backend::send_query, &backend),
              std::bind_front(&FleetService::list_replicas, this),
              std::bind_front(&FleetService::has_replica_majority, this)},
-      documents_(loop, data_directory / "documents", server_name_, peers_,
+      documents_(loop, data_directory / fleet::kDocumentDirectory, server_name_, peers_,
                  std::bind_front(&FleetService::handle_document_change, this)),
       order_gate_(documents_.get_store(), documents_.get_replicator(),
                   std::bind_front(&FleetService::publish_document, this)),

@@ -145,6 +145,12 @@ std::optional<AgedRoot> RecordTable::find_root(const std::string& truck, bool ma
                   std::max<std::int64_t>(totals_.uptime_ns - entry->second.age_anchor_ns, 0)};
 }
 
+bool RecordTable::is_empty() const {
+  return roots_.empty() && totals_.complete_count + totals_.partial_count == 0 &&
+         std::ranges::none_of(truck_usages_,
+                              [](const auto& entry) { return entry.second.index_bytes > 0; });
+}
+
 void RecordTable::write_totals() {
   if (!std::exchange(has_changed_totals_, false)) return;
   index_.put(make_key(KeyKind::kTotals), encode_index_value(totals_));

@@ -34,6 +34,7 @@ class RecordTable {
   bool take_purge_request() { return std::exchange(is_purge_requested_, false); }
 
   [[nodiscard]] std::optional<AgedRoot> find_root(const std::string& truck, bool may_follow) const;
+  [[nodiscard]] bool is_empty() const;
   [[nodiscard]] std::uint64_t get_cataloged_count() const { return cataloged_count_; }
   [[nodiscard]] const StoreTotals& get_totals() const { return totals_; }
   [[nodiscard]] TruckUsage get_truck_usage(const std::string& truck) const;

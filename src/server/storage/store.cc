@@ -123,6 +123,7 @@ class DiskStore final : public Store {
   [[nodiscard]] std::uint64_t get_change_sequence() const override {
     return index_.get_durable_sequence();
   }
+  [[nodiscard]] bool is_empty() const override { return records_.is_empty(); }
   [[nodiscard]] Duration get_uptime() const override { return records_.get_uptime(); }
   [[nodiscard]] std::uint64_t get_highest_epoch(const std::string& truck) const override {
     return records_.get_truck_usage(truck).highest_epoch;

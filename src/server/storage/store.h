@@ -40,6 +40,8 @@ class Store : public Task, public RecordStore, public CopyStore, public Metadata
   // Further appends get the wall clock's date, clamped to this range.
   virtual void limit_append_unix_seconds(std::int64_t min_seconds, std::int64_t max_seconds) = 0;
   [[nodiscard]] virtual StorageStatistics get_statistics() const = 0;
+  // It has no record of any kind: no upload, tombstone, reservation, policy or catalog root.
+  [[nodiscard]] virtual bool is_empty() const = 0;
   // The bytes of each truck that has more than `threshold_bytes`.
   [[nodiscard]] virtual std::map<std::string, std::uint64_t> list_large_trucks(
       std::uint64_t threshold_bytes) const = 0;

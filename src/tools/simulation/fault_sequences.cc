@@ -3,6 +3,11 @@
 #include "tools/simulation/random_draw.h"
 
 namespace haul::simulation {
+namespace {
+
+constexpr Duration kGrowthTimeout = 120s;
+
+}  // namespace
 
 void schedule_failover_to_lagging_replica(SimulatedCluster& cluster, FaultTimeline& timeline,
                                           Duration duration) {
@@ -68,6 +73,41 @@ void schedule_abandoned_file(SimulatedCluster& cluster, FaultTimeline& timeline,
   Scheduler& scheduler = cluster.get_world().get_scheduler();
   scheduler.call_after(delay, delay_file);
   scheduler.call_after(delay + settle_time + draw_log_uniform(random, 100ms, 1s), abandon_file);
+}
+
+bool can_restore_across_growth(SimulatedCluster& cluster) {
+  if (cluster.get_shape().has_archive || cluster.is_single_server() ||
+      cluster.get_damaged_server() || !cluster.get_world().get_violations().empty()) {
+    return false;
+  }
+  const cluster::ClusterMap& map = cluster.get_map_service().get_map();
+  for (std::size_t index = 0; index < cluster.get_server_count(); ++index) {
+    if (map.find_server(get_server_name(index)) && !cluster.get_node(index)) return false;
+  }
+  return true;
+}
+
+void restore_across_growth(SimulatedCluster& cluster, FaultTimeline& timeline) {
+  const auto wait_for_handoff = [&] {
+    if (cluster.run_until(kGrowthTimeout, [&] { return cluster.is_healthy(); })) return true;
+    cluster.get_world().report_violation("without any fault, a handoff does not end");
+    return false;
+  };
+  const SimulatedCluster::Backup backup = cluster.back_up_all_disks();
+  timeline.log_event("every disk is backed up, and three servers join");
+  for (std::size_t count = 0; count < cluster::kReplicaCount; ++count) {
+    cluster.add_server(cluster.create_server());
+    if (!wait_for_handoff()) return;
+  }
+  for (std::size_t index = 0; index < backup.size(); ++index) {
+    if (timeline.get_random().draw_bool(0.5) &&
+        cluster.get_map_service().drain_server(get_server_name(index), false)) {
+      timeline.log_event(get_server_name(index) + " is drained");
+      if (!wait_for_handoff()) return;
+    }
+  }
+  timeline.log_event("every disk is restored, and those of the added servers are lost");
+  cluster.restore_all_disks(backup);
 }
 
 }  // namespace haul::simulation

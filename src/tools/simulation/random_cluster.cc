@@ -161,6 +161,10 @@ ClusterRunResult run_shape(const ClusterShape& shape) {
     schedule_abandoned_file(cluster, timeline, kAbandonmentPhaseDuration);
     run_audited_load(kAbandonmentPhaseDuration);
   }
+  if (can_restore_across_growth(cluster)) {
+    restore_across_growth(cluster, timeline);
+    run_audited_load(kRebuildPhaseDuration);
+  }
 
   const history::History& history = cluster.get_world().get_history();
   return {fmt::format("{} servers, {} trucks, has_archive={} evicts={} catalog_delay_s={} "
@@ -241,6 +245,11 @@ ClusterRunResult run_random_retention(std::uint64_t seed) {
       run_load(kRebuildPhaseDuration);
       audit_policy(cluster, policy_load);
     }
+  }
+  if (can_restore_across_growth(cluster)) {
+    restore_across_growth(cluster, timeline);
+    run_load(kRebuildPhaseDuration);
+    audit_policy(cluster, policy_load);
   }
   if (world.get_violations().empty()) require_expiry(cluster, policy_load);
   return {fmt::format("{} servers, has_archive={} evicts={} has_locks={}\n{}{}{} days, {} uploads, "

@@ -14,7 +14,8 @@ struct ClusterRunResult {
 };
 
 // Runs ClusterLoad and ClusterFaults for 20 s of virtual time, then audit_cluster(). Some runs then
-// lose every disk, and repeat the load and the audit on the index that the archive restores.
+// lose every disk, and repeat the load and the audit on the index that the archive restores, or
+// on backups that precede a growth of the cluster.
 ClusterRunResult run_random_cluster(std::uint64_t seed);
 // The same, always with `commit_through_archive`.
 ClusterRunResult run_random_chunks(std::uint64_t seed);

@@ -90,6 +90,13 @@ TEST(RandomRunTest, RetentionSeedsKeepThePromises) {
   }
 }
 
+TEST(RandomRunTest, HoldsAndFilesSurviveARestoreAcrossGrowth) {
+  for (const std::uint64_t seed : {7, 28}) {
+    const ClusterRunResult result = run_random_retention(seed);
+    EXPECT_THAT(result.violations, testing::IsEmpty()) << "haul stress retention --seed " << seed;
+  }
+}
+
 // The seed has a backlog of 2 kB files on three servers.
 TEST(OverloadTest, BacklogOfSmallFilesKeepsTheGoodput) {
   const ClusterRunResult result = run_overload(108);

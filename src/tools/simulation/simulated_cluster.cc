@@ -61,10 +61,7 @@ SimulatedCluster::SimulatedCluster(const ClusterShape& shape)
                std::ranges::any_of(archive_.find_objects(key, 0), &ArchivedObject::is_damaged);
       }) {
   operator_.set_removal_observer(std::bind_front(&AgeChecker::record_removal, &age_checker_));
-  for (std::size_t index = 0; index < shape.member_count + shape.spare_count; ++index) {
-    server_indexes_[cluster::compute_server_id(get_server_name(index))] = index;
-    hosts_.emplace_back(world_, make_server_config(index));
-  }
+  while (hosts_.size() < shape.member_count + shape.spare_count) create_server();
   for (std::size_t index = 0; index < shape.member_count; ++index) {
     HAUL_CHECK(start_server(index).has_value());
   }
@@ -238,7 +235,7 @@ void SimulatedCluster::restore_all_disks(const Backup& backup, bool uses_old_hos
     if (!get_server(index).is_running()) continue;
     crash_server(index, CrashKind::kWipe);
     // The backup of a damaged disk may refuse a start.
-    if (!backup.empty() && backup[index] && index != damaged_index) {
+    if (index < backup.size() && backup[index] && index != damaged_index) {
       get_server(index).get_disk().restore_snapshot(*backup[index]);
       if (uses_old_hosts) get_server(index).return_to_old_host();
     }
@@ -266,6 +263,16 @@ void SimulatedCluster::set_reachable_by_trucks(std::size_t index, bool is_reacha
 
 void SimulatedCluster::set_map_service_reachable(std::size_t index, bool is_reachable) {
   hosts_[index].reaches_map_service = is_reachable;
+}
+
+std::size_t SimulatedCluster::create_server() {
+  const std::size_t index = hosts_.size();
+  server_indexes_[cluster::compute_server_id(get_server_name(index))] = index;
+  SimulatedServerConfig config = make_server_config(index);
+  for (SimulatedAgent& agent : agents_)
+    config.stream_observers[agent.get_name()] = &agent.get_checker();
+  hosts_.emplace_back(world_, std::move(config));
+  return index;
 }
 
 bool SimulatedCluster::add_server(std::size_t index, const std::string& lost_name) {

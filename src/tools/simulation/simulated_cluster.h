@@ -115,6 +115,8 @@ class SimulatedCluster {
   void set_peer_links(std::size_t index, LinkState state);
   void set_reachable_by_trucks(std::size_t index, bool is_reachable);
   void set_map_service_reachable(std::size_t index, bool is_reachable);
+  // Creates a further spare server, and returns its index.
+  std::size_t create_server();
   // Starts a spare server and adds it to the map. False if the map service refuses.
   bool add_server(std::size_t index, const std::string& lost_name = {});
 

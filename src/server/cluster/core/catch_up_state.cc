@@ -5,9 +5,13 @@
 namespace haul::cluster {
 namespace {
 
-bool has_verified_history(const SourceStatus* source, PartitionIndex index) {
-  return source != nullptr && !source->is_uninitialized && !source->may_lack_history &&
+bool has_history(const SourceStatus* source, PartitionIndex index) {
+  return source != nullptr && !source->is_uninitialized &&
          !std::ranges::binary_search(source->unfilled_partitions, index);
+}
+
+bool has_verified_history(const SourceStatus* source, PartitionIndex index) {
+  return has_history(source, index) && !source->may_lack_history;
 }
 
 }  // namespace
@@ -163,10 +167,18 @@ void CatchUpState::note_full_restore(const std::vector<PartitionIndex>& partitio
   update_unfilled_partitions();
 }
 
+void CatchUpState::note_records_handed_over() {
+  std::erase_if(unfilled_partitions_, std::bind_front(&CatchUpState::is_current, this));
+  update_unfilled_partitions();
+}
+
 void CatchUpState::update_unfilled_partitions() {
   std::erase_if(unfilled_partitions_, [&](PartitionIndex index) {
     return is_current(index) && !has_only_unverified_sources(index) &&
            count_verified_sources(index, /*is_checked=*/false) == 0;
+  });
+  awaits_records_ = std::ranges::any_of(unfilled_partitions_, [&](PartitionIndex index) {
+    return is_current(index) && needs_former_replicas(index);
   });
   sourceless_partitions_.clear();
   for (const PartitionIndex index : unfilled_partitions_) {
@@ -207,6 +219,24 @@ void CatchUpState::update_partition(PartitionIndex index) {
   lacks_history_ |= lacks_history;
   has_unverified_history_ |= has_only_unverified_sources(index);
   lacks_archive_check_ |= lacks_checked_sources(index);
+  // While the partition is unfilled, no other replica takes this disk for a source of its history.
+  if (const auto position = std::ranges::lower_bound(unfilled_partitions_, index);
+      needs_former_replicas(index) &&
+      (position == unfilled_partitions_.end() || *position != index)) {
+    unfilled_partitions_.insert(position, index);
+  }
+}
+
+// Two backups of a partition's replicas have every commit of their time, and one does not.
+bool CatchUpState::needs_former_replicas(PartitionIndex index) const {
+  if (has_archive_ || placement_->get_map().epoch == 1 || !has_only_unverified_sources(index))
+    return false;
+  const auto has_source_history = [&](ServerId source) {
+    if (source != self_) return has_history(find_merge(source), index);
+    return is_disk_initialized_ && !std::ranges::binary_search(unfilled_partitions_, index);
+  };
+  return std::ranges::count_if(placement_->get_partitions()[index].list_sources(),
+                               has_source_history) < 2;
 }
 
 std::size_t CatchUpState::count_verified_sources(PartitionIndex index, bool is_checked) const {

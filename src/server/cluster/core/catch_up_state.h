@@ -42,6 +42,10 @@ class CatchUpState {
   std::vector<ServerId> adopt_placement(std::shared_ptr<const Placement> placement);
   // This disk has history, and the source of maps has shown its map after this server started.
   void confirm_map() { is_map_confirmed_ = true; }
+  void set_history_sources(bool is_disk_initialized, bool has_archive) {
+    is_disk_initialized_ = is_disk_initialized;
+    has_archive_ = has_archive;
+  }
   // Until this call, replicas that all have uninitialized disks neither become current nor commit.
   void permit_uninitialized_replicas();
   [[nodiscard]] bool are_uninitialized_replicas_permitted() const {
@@ -119,6 +123,11 @@ class CatchUpState {
   [[nodiscard]] const std::vector<PartitionIndex>& get_sourceless_partitions() const {
     return sourceless_partitions_;
   }
+  // Without an archive: the sources of some partition may lack commits that only the replicas of an
+  // earlier map have, as after a restore of backups that precede a handoff.
+  [[nodiscard]] bool has_partition_awaiting_records() const { return awaits_records_; }
+  // Every server of the map has handed its records over to their replicas.
+  void note_records_handed_over();
   // Every manifest has been read for the sorted `partitions`.
   void note_full_restore(const std::vector<PartitionIndex>& partitions);
 
@@ -150,6 +159,7 @@ class CatchUpState {
   void update_unfilled_partitions();
   [[nodiscard]] bool has_only_uninitialized_sources(const ReplicaSet& replicas) const;
   [[nodiscard]] bool has_only_unverified_sources(PartitionIndex index) const;
+  [[nodiscard]] bool needs_former_replicas(PartitionIndex index) const;
   [[nodiscard]] bool lacks_checked_sources(PartitionIndex index) const;
   [[nodiscard]] std::size_t count_verified_sources(PartitionIndex index, bool is_checked) const;
   [[nodiscard]] bool is_stale_gain(PartitionIndex index) const;
@@ -163,6 +173,8 @@ class CatchUpState {
 
   ServerId self_;
   std::shared_ptr<const Placement> placement_;
+  bool is_disk_initialized_ = false;
+  bool has_archive_ = false;
   bool is_map_confirmed_ = false;
   bool are_uninitialized_replicas_permitted_ = false;
   MapHolders map_holders_;
@@ -181,6 +193,7 @@ class CatchUpState {
   bool lacks_history_ = false;
   bool has_unverified_history_ = false;
   bool lacks_archive_check_ = false;
+  bool awaits_records_ = false;
 };
 
 }  // namespace haul::cluster

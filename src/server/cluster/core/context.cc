@@ -194,6 +194,11 @@ std::optional<Error> Context::find_data_loss(const std::optional<std::string>& t
   return std::nullopt;
 }
 
+const char* Context::describe_pending_check() const {
+  return archive != nullptr ? "has not read the export target since its start"
+                            : "has not received the records of former replicas";
+}
+
 std::optional<Error> Context::find_suspension() const {
   if (const std::optional<Error>& mismatch = recovery.get_cluster_mismatch()) {
     return Error{ErrorCause::kUnavailable, mismatch->message};

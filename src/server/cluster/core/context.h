@@ -125,6 +125,8 @@ class Context {
                           std::uint64_t resume_offset);
   // Set while no upload, reservation or query may be answered, whatever the replicas say.
   [[nodiscard]] std::optional<Error> find_suspension() const;
+  // What a server with a pending check lacks, as the predicate of a sentence.
+  [[nodiscard]] const char* describe_pending_check() const;
   // As of its latest frame.
   [[nodiscard]] bool has_lost_data(ServerId server) const;
   // Set if a version of `truck`, or without one of any truck, may exist that no replica knows.

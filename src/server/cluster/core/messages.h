@@ -479,6 +479,7 @@ struct ServerCondition {
   bool has_seen_retention_rules = false;       // See RetentionScan.
   bool is_recovered_voter = false;             // See Voter.
   std::optional<std::uint64_t> access_digest;  // See fleet::AccessControl.
+  bool has_handed_over_records = false;        // See Audit.
 
   [[nodiscard]] bool shares_cluster(const ServerCondition& other) const {
     return cluster_id && cluster_id == other.cluster_id;
@@ -489,7 +490,7 @@ struct ServerCondition {
   HAUL_FIELDS(cluster_id, map_version, map_fingerprint, is_caught_up, is_rebuilding, is_congested,
               health, is_map_durable, is_rebuild_local, has_lost_data, unix_seconds,
               clock_lead_seconds, is_in_check_period, manifest_announcement, archive,
-              has_seen_retention_rules, is_recovered_voter, access_digest)
+              has_seen_retention_rules, is_recovered_voter, access_digest, has_handed_over_records)
 };
 
 // Each keeps its own order, so that replies and small files do not wait behind bulk data.

@@ -22,6 +22,7 @@ struct NodeConfig {
   std::string loss_message;
   // Nothing proves that the disk is the one that the previous process left, rather than a backup.
   bool may_be_restored = false;
+  bool has_documents = false;  // The data directory has orders, labels or revocations.
   // Limits background repair. Repair that a client waits for is not limited.
   std::uint64_t repair_bytes_per_second = 100 * kMebibyte;
   // One peer's changes are merged per interval, so this traffic is linear in the server count.

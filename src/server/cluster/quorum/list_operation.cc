@@ -187,9 +187,8 @@ class ListOperation final : public Operation {
     for (const auto& [id, server] : servers_) {
       if (!server.reply.is_archive_check_pending) continue;
       return Error{ErrorCause::kUnavailable,
-                   fmt::format("server {} has not read the export target since its start, so "
-                               "exported files may be unknown; see its status",
-                               context_.get_server_name(id))};
+                   fmt::format("server {} {}, so saved files may be unknown; see its status",
+                               context_.get_server_name(id), context_.describe_pending_check())};
     }
     return context_.find_data_loss(request_.truck);
   }

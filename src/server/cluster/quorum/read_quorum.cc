@@ -3,12 +3,6 @@
 namespace haul::cluster {
 namespace {
 
-// Synced sizes would oblige a replica to bytes that may exist on only one disk.
-UploadState select_written_back_fields(UploadState state) {
-  state.synced_prefixes.clear();
-  return state;
-}
-
 bool includes_written_back_fields(const UploadState& state, const UploadState& part) {
   return merge_states(state, select_written_back_fields(part)) == state;
 }
@@ -23,6 +17,11 @@ void omit_uncommitted_completions(CommittedVersion& version) {
 }
 
 }  // namespace
+
+UploadState select_written_back_fields(UploadState state) {
+  state.synced_prefixes.clear();
+  return state;
+}
 
 void ReadQuorum::add_reply(std::size_t index, const QuorumEligibility& eligibility,
                            CopyStatus copy) {

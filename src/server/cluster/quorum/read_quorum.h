@@ -20,6 +20,9 @@ struct CommittedVersion {
 
 using HolderSizes = std::map<ServerId, std::uint64_t>;
 
+// Omits the synced sizes, which would oblige a replica to bytes that may exist on only one disk.
+[[nodiscard]] UploadState select_written_back_fields(UploadState state);
+
 class ReadQuorum {
  public:
   // Sources are the replicas by rank, and then the servers that depart in a handoff.

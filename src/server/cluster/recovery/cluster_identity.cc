@@ -78,13 +78,7 @@ std::optional<Error> ClusterIdentity::find_mismatch(const ClusterMap& map) const
 
 void ClusterIdentity::prefer_archive_id() {
   prefers_archive_id_ = true;
-  needs_archive_id_ = context_.config.is_single && !has_uploads();
-}
-
-bool ClusterIdentity::has_uploads() const {
-  const storage::StorageStatistics statistics = context_.store.get_statistics();
-  return statistics.complete_upload_count + statistics.partial_upload_count > 0 ||
-         context_.store.find_next_catalog_root("");
+  needs_archive_id_ = context_.config.is_single && !has_records();
 }
 
 std::string ClusterIdentity::get_member_tag() const {
@@ -169,7 +163,7 @@ Expected<std::optional<ClusterId>> ClusterIdentity::select_archive_id(
   const NodeConfig& config = context_.config;
   const std::optional<ClusterId>& own_id = metadata_.get_cluster_id();
   const auto is_own = [&](const catalog::ArchivedCluster& cluster) { return cluster.id == own_id; };
-  if (own_id && (has_uploads() || std::ranges::any_of(clusters, is_own))) return std::nullopt;
+  if (own_id && (has_records() || std::ranges::any_of(clusters, is_own))) return std::nullopt;
   std::map<MatchConfidence, std::vector<ClusterId>> ids;
   for (const catalog::ArchivedCluster& cluster : clusters) {
     ids[compare_cluster(cluster, config, context_.placement->get_map())].push_back(cluster.id);
@@ -184,7 +178,7 @@ Expected<std::optional<ClusterId>> ClusterIdentity::select_archive_id(
       (prefers_archive_id_ || std::ranges::any_of(context_.links.list_peers(), is_rebuilding));
   // Such a disk is from release 0.1. It is a backup, or it has continued after a rollback, and then
   // the archive's tombstones would cover its later uploads.
-  const bool is_migrated = has_uploads() && !clusters.front().is_configured;
+  const bool is_migrated = has_records() && !clusters.front().is_configured;
   if (is_migrated && config.is_single && confidence != MatchConfidence::kCertain)
     return std::nullopt;
   if (candidates.size() == 1 && !is_migrated &&

@@ -17,7 +17,7 @@ class ClusterIdentity {
   // For a map from the file or from etcd: kWrongCluster if it names another cluster.
   [[nodiscard]] std::optional<Error> find_mismatch(const ClusterMap& map) const;
   // The exporter reads manifests, so a new cluster takes the id of the archive's only cluster, and
-  // a single server without uploads looks for its own id there.
+  // a single server without records looks for its own id there.
   void prefer_archive_id();
   // Call it after each batch of frames, and periodically.
   void advance_search();
@@ -35,8 +35,9 @@ class ClusterIdentity {
 
  private:
   [[nodiscard]] bool is_final() const { return metadata_.get_cluster_id() && !needs_archive_id_; }
-  // Their ordinals were granted under the disk's id, so another id's tombstones could cover them.
-  [[nodiscard]] bool has_uploads() const;
+  // Their ordinals were granted under the disk's id, so another id's tombstones could cover them,
+  // and their tombstones and rules could delete that id's files.
+  [[nodiscard]] bool has_records() const { return !context_.store.is_empty(); }
   [[nodiscard]] std::optional<ClusterId> find_peer_id() const;
   // The members that have not shown that they lack an id under this map.
   [[nodiscard]] std::vector<std::string> list_undecided_members() const;

@@ -180,7 +180,24 @@ void IndexRestoration::update_pending_check() {
                                          context_.now);
 }
 
+std::vector<std::string> IndexRestoration::list_awaited_servers() const {
+  std::vector<std::string> names;
+  for (const ServerEntry& server : context_.placement->get_map().servers) {
+    const ServerId id = compute_server_id(server.name);
+    const auto has_handed_over = [&] {
+      return (id == context_.self ? context_.condition
+                                  : context_.links.find_link(id)->get_condition())
+          .has_handed_over_records;
+    };
+    if (server.state != ServerState::kLost && !(context_.shares_map(id) && has_handed_over()))
+      names.push_back(server.name);
+  }
+  return names;
+}
+
 void IndexRestoration::advance_restoration() {
+  if (catch_up_state_.has_partition_awaiting_records() && list_awaited_servers().empty())
+    catch_up_state_.note_records_handed_over();
   RecoveryState& recovery = context_.recovery;
   const std::optional<catalog::RestoreScope> scope = find_scope();
   if (!scope && !metadata_.is_uninitialized() && recovery.is_checked()) return;
@@ -214,6 +231,7 @@ void IndexRestoration::accept_history() {
   if (!metadata_.is_uninitialized() || lacks_refill()) return;
   const bool is_refilled =
       !catch_up_state_.has_partition_without_history() && !context_.find_data_loss(std::nullopt);
+  metadata_.set_unfilled_partitions(catch_up_state_.get_unfilled_partitions());
   metadata_.mark_initialized(is_refilled ? context_.config.previous_cluster_id : std::nullopt);
 }
 

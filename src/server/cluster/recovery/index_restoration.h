@@ -22,6 +22,8 @@ class IndexRestoration {
   void update_pending_check();
   // The directory held data before, and neither replicas nor an archive can refill it.
   [[nodiscard]] bool has_lost_data() const;
+  // Those of the map that may have records which their replicas lack.
+  [[nodiscard]] std::vector<std::string> list_awaited_servers() const;
   [[nodiscard]] const std::string& get_failure() const { return failure_; }
 
  private:

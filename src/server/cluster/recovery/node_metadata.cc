@@ -50,7 +50,6 @@ std::optional<NodeMetadata::Value> NodeMetadata::decode_value(Bytes stored) {
 
 Expected<> NodeMetadata::load_metadata() {
   const Buffer stored = context_.store.get_metadata(kMetadataKey);
-  const storage::StorageStatistics statistics = context_.store.get_statistics();
   if (!stored.empty()) {
     std::optional<Value> value = decode_value(stored);
     if (!value || (value->map && !validate_map(*value->map))) {
@@ -61,9 +60,11 @@ Expected<> NodeMetadata::load_metadata() {
     value_.is_uninitialized = true;
   }
   // A single server had no metadata in format 1.
-  const bool has_uploads = statistics.complete_upload_count + statistics.partial_upload_count > 0;
-  if (stored.empty() && has_uploads) value_.is_uninitialized = false;
-  if (value_.server_name.empty() && !has_uploads && !context_.config.is_single) {
+  if (stored.empty() && !context_.store.is_empty()) value_.is_uninitialized = false;
+  // Its retention rules, tombstones and orders would apply to the whole cluster.
+  const bool has_single_server_data =
+      !context_.store.is_empty() || (!stored.empty() && context_.config.has_documents);
+  if (value_.server_name.empty() && !has_single_server_data && !context_.config.is_single) {
     value_ = {.server_name = context_.config.name, .is_uninitialized = true};
   }
   HAUL_TRY(check_owner());
@@ -86,8 +87,8 @@ Expected<> NodeMetadata::check_owner() const {
   }
   if (value_.server_name.empty()) {
     return make_error(ErrorCause::kInvalidArgument,
-                      "the data directory holds the uploads of a single server; a cluster server "
-                      "needs its own directory or an empty one");
+                      "the data directory holds the uploads, rules or orders of a single server; a "
+                      "cluster server needs its own directory or an empty one");
   }
   return make_error(ErrorCause::kInvalidArgument,
                     "the data directory belongs to server {}, not to {}", value_.server_name,

@@ -1,5 +1,6 @@
 #include "server/cluster/replica/audit.h"
 
+#include "base/backoff.h"
 #include "server/cluster/quorum/list_operation.h"
 #include "server/cluster/quorum/sync_operation.h"
 
@@ -8,7 +9,11 @@ namespace {
 
 constexpr std::uint32_t kPageSize = 256;
 // After a failed read, or a copy that could not be deleted yet.
-constexpr Duration kRescanDelay = 30s;
+constexpr ExponentialBackoff kRescanBackoff{.first_delay = 1s, .max_delay = 30s};
+
+std::uint64_t get_matching_size(const storage::Copy& copy) {
+  return copy.is_mismatched() ? 0 : copy.get_stored_size();
+}
 
 // The replicas may have dropped the record.
 void read_version_with_segments(Context& context, const VersionKey& key,
@@ -35,7 +40,8 @@ void read_version_with_segments(Context& context, const VersionKey& key,
 
 void Audit::handle_map_change() {
   is_scan_needed_ = true;
-  has_scanned_handoff_ = false;
+  has_scanned_handoff_ = has_handed_over_records_ = false;
+  scan_count_ = 0;
   returning_copies_.clear();
   std::erase_if(needed_holders_, [&](const auto& entry) { return !is_replica(entry.first); });
   const std::uint64_t epoch = context_.placement->get_map().epoch;
@@ -89,6 +95,7 @@ void Audit::advance_scan() {
     is_scan_needed_ = has_failed_ = false;
     repairs_.clear_overflow();
     rescan_time_ = kNever;
+    ++scan_count_;
   }
   if (scan_ && scan_->pending_count == 0) read_page();
 }
@@ -98,6 +105,7 @@ void Audit::read_page() {
   if (scan_->is_at_end || is_outdated) {
     has_scanned_handoff_ |= scan_->covers_handoff && !is_outdated;
     has_scanned_index_ |= scan_->is_at_end;
+    has_handed_over_records_ |= !is_outdated && !scan_->has_unshared_record;
     scan_.reset();
   } else if (repairs_.has_room_for_page()) {
     scan_->pending_count = 1;
@@ -129,7 +137,9 @@ void Audit::handle_page(const Expected<storage::ScanPage>& page) {
           returning_copies_.try_emplace(record.key).second) {
         check_returning_copy(record.key, record.state.latest_attempt);
       }
-    } else if (!has_handoff) {
+    } else if (has_handoff) {
+      scan_->has_unshared_record = true;
+    } else {
       release_copy(record);
     }
   }
@@ -157,32 +167,49 @@ std::string Audit::describe_failure() const {
   return "";
 }
 
-// The map alone is no evidence that the replicas have the version: this server may have been
-// wrongly declared lost, or the archive may have lost the object that they rely on.
+// The map alone is no evidence that the replicas have the version: this disk may be a backup that
+// precedes the handoff, this server may have been wrongly declared lost, or the archive may have
+// lost the object that they rely on. Holds, tombstones and empty files have only a state.
 void Audit::release_copy(const storage::UploadRecord& record) {
   ++scan_->pending_count;
   auto handle_version = [this, record](const Expected<CommittedVersion, SyncFailure>& version) {
     if (!version) {
+      scan_->has_unshared_record = true;
       // Repairs ask a former holder that is no longer in the map only after its offer.
       const std::optional<CommittedVersion>& unreplicated = version.error().unreplicated;
       const bool is_needed = unreplicated && unreplicated->state.has_former_holder(context_.self);
       return is_needed ? offer_copy(record) : postpone_release();
     }
-    if (version->state.is_covered(record.find_copy_owner())) return erase_record(record.key);
     const std::uint64_t intact_size = copies_.describe_copy(record).intact_size;
-    const std::uint64_t stored_size =
-        record.copy.is_mismatched() ? 0 : record.copy.get_stored_size();
-    if (version->intact_size < std::max(stored_size, intact_size)) return offer_copy(record);
-    const storage::ExportRecord* object = copies_.find_archived_copy(version->state);
-    if (object == nullptr || stored_size == 0) return erase_record(record.key);
-    if (context_.archive == nullptr) return finish_page_item();
-    context_.archive->check_object(
-        record.key, *object, /*observer=*/nullptr,
-        context_.defer_callback([this, record](const Expected<>& result) {
-          result ? erase_record(record.key) : offer_copy(record);
-        }));
+    if (!version->state.is_covered(record.find_copy_owner()) &&
+        version->intact_size < std::max(get_matching_size(record.copy), intact_size)) {
+      scan_->has_unshared_record |= version->intact_size < intact_size;
+      return offer_copy(record);
+    }
+    UploadState state = select_written_back_fields(record.state);
+    if (includes_state(version->state, state)) return release_bytes(record, version->state);
+    commit_state(context_, record.key, std::move(state),
+                 [this, record, committed = version->state](const Expected<>& result) {
+                   if (result) return release_bytes(record, committed);
+                   scan_->has_unshared_record = true;
+                   postpone_release();
+                 });
   };
   read_version_with_segments(context_, record.key, std::move(handle_version));
+}
+
+// The replicas have the state of `record`, and `committed` accounts for its bytes.
+void Audit::release_bytes(const storage::UploadRecord& record, const UploadState& committed) {
+  const storage::ExportRecord* object = copies_.find_archived_copy(committed);
+  if (committed.is_covered(record.find_copy_owner()) || object == nullptr ||
+      get_matching_size(record.copy) == 0) {
+    return erase_record(record.key);
+  }
+  if (context_.archive == nullptr) return finish_page_item();
+  context_.archive->check_object(record.key, *object, /*observer=*/nullptr,
+                                 context_.defer_callback([this, record](const Expected<>& result) {
+                                   result ? erase_record(record.key) : offer_copy(record);
+                                 }));
 }
 
 void Audit::offer_copy(const storage::UploadRecord& record) {
@@ -214,7 +241,7 @@ void Audit::finish_page_item() {
 }
 
 void Audit::schedule_rescan() {
-  rescan_time_ = std::min(rescan_time_, context_.now + kRescanDelay);
+  rescan_time_ = std::min(rescan_time_, context_.now + kRescanBackoff.get_delay(scan_count_));
 }
 
 }  // namespace haul::cluster

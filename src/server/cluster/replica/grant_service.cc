@@ -10,10 +10,10 @@ namespace {
 // For one key. Reservations that time out are repeated while a blocked disk holds the first.
 constexpr std::size_t kMaxQueuedGrantCount = 64;
 
-Error make_unread_archive_error() {
+Error make_pending_check_error(const Context& context) {
   return {ErrorCause::kUnavailable,
-          "it has not read the export target since its start, so it may not know the latest "
-          "version; see its status"};
+          fmt::format("it {}, so it may not know the latest version; see its status",
+                      context.describe_pending_check())};
 }
 
 }  // namespace
@@ -46,7 +46,7 @@ void GrantService::start_grant(Queues::iterator queue) {
   const bool lacks_history =
       queue->second.front().needs_history && context_.recovery.is_check_pending();
   if (lacks_history && !context_.recovery.awaits_only_old_manifests()) {
-    return finish_grant(queue, make_unread_archive_error());
+    return finish_grant(queue, make_pending_check_error(context_));
   }
   if (!queue->first.name.empty()) {
     return find_highest_ordinal(
@@ -55,7 +55,7 @@ void GrantService::start_grant(Queues::iterator queue) {
           if (!highest) return finish_grant(queue, highest.error());
           // An agent's epoch has too few steps to skip the unknown ones.
           if (lacks_history && highest->get_epoch() > 0)
-            return finish_grant(queue, make_unread_archive_error());
+            return finish_grant(queue, make_pending_check_error(context_));
           queue->second.front().reply.highest_ordinal =
               lacks_history ? std::max(*highest, storage::kUpgradeNameOrdinal) : *highest;
           decide_grant(queue);

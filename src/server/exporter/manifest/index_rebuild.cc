@@ -19,14 +19,12 @@ IndexRebuild::IndexRebuild(Context& context) : context_(context) {
     request_pass(RestoreScope::kAll);
   } else if (context.is_single_server) {
     request_pass(RestoreScope::kUnread);
-    // A disk without uploads takes the archive's cluster id. If it has never read the archive, it
+    // A disk without records takes the archive's cluster id. If it has never read the archive, it
     // may be a replacement, whatever ran on it before.
     context.archive.set_rebuilding(true);
-    const storage::StorageStatistics statistics = context.store.get_statistics();
-    context.archive.set_rebuilding(
-        statistics.complete_upload_count + statistics.partial_upload_count == 0 &&
-        !context.store.find_next_catalog_root("") &&
-        context.coordinator.get_manifest_cursors().empty() && !has_upgrade_cursor(context.store));
+    context.archive.set_rebuilding(context.store.is_empty() &&
+                                   context.coordinator.get_manifest_cursors().empty() &&
+                                   !has_upgrade_cursor(context.store));
   }
 }
 

@@ -1,0 +1,124 @@
+// Backups that precede a handoff, in a cluster without an archive, and foreign data directories.
+#include <gmock/gmock.h>
+
+#include "server/catalog/policy.h"
+#include "server/cluster/testing/test_cluster.h"
+
+namespace haul::cluster::testing {
+namespace {
+
+using ::testing::HasSubstr;
+
+// Servers 0 to 2 are backed up, and then hand every partition over to servers 3 to 5.
+class RestoreAcrossGrowthTest : public ::testing::Test {
+ protected:
+  void SetUp() override {
+    for (const TestFile* file : {&clip_, &empty_, &removed_})
+      ASSERT_TRUE(cluster_.upload_file(0, *file).is_completed);
+    ASSERT_TRUE(cluster_.remove_file(0, removed_));
+    ASSERT_TRUE(cluster_.wait_for_result<catalog::HoldResult>([&](auto callback) {
+      cluster_.get_node(0).get_policy().add_hold({"case", clip_.key.truck}, callback);
+    }));
+    cluster_.run_for(3s);
+    for (std::size_t index = 0; index < 3; ++index)
+      backups_.push_back(cluster_.get_disk(index).take_snapshot());
+    for (std::size_t index = 0; index < 3; ++index) {
+      cluster_.publish_map(add_server(cluster_.get_map(), cluster_.make_entry(index + 3)).value());
+      ASSERT_TRUE(cluster_.run_handoff());
+      cluster_.publish_map(
+          drain_server(cluster_.get_map(), cluster_.make_entry(index).name, false).value());
+      ASSERT_TRUE(cluster_.run_handoff());
+    }
+    ClusterMap map = cluster_.get_map();
+    map.cluster_id = cluster_.get_node(0).get_cluster_id();
+    cluster_.publish_map(map);
+    cluster_.get_node_config().may_be_restored = true;
+    for (std::size_t index = 0; index < 6; ++index) {
+      cluster_.cut_power(index);
+      index < 3 ? cluster_.get_disk(index).restore_snapshot(*backups_[index])
+                : cluster_.get_disk(index).wipe();
+    }
+  }
+
+  void start_servers(std::initializer_list<std::size_t> indexes) {
+    for (const std::size_t index : indexes) cluster_.start_server(index);
+  }
+
+  Expected<std::vector<catalog::Hold>> list_holds() {
+    return cluster_.wait_for_result<std::vector<catalog::Hold>>(
+        [&](auto callback) { cluster_.get_node(3).get_policy().list_holds(callback); });
+  }
+
+  void expect_restored_records() {
+    for (const std::size_t index : {3, 4, 5}) {
+      ASSERT_TRUE(cluster_.wait_for_catch_up(index))
+          << cluster_.get_node(index).get_status().unready_cause;
+    }
+    EXPECT_EQ(list_holds().value().size(), 1U);
+    EXPECT_TRUE(is_content(cluster_.read_file(3, clip_), clip_));
+    EXPECT_TRUE(is_content(cluster_.read_file(3, empty_), empty_));
+    cluster_.run_for(5s);
+    EXPECT_TRUE(cluster_.find_record(3, removed_).state.is_removed());
+    EXPECT_EQ(cluster_.find_record(0, removed_).state, UploadState());
+  }
+
+  TestCluster cluster_{{.server_count = 3, .spare_count = 3}};
+  const TestFile clip_ = make_test_file("clip", 20'000);
+  const TestFile empty_ = make_test_file("empty", 0);
+  const TestFile removed_ = make_test_file("removed", 1'000);
+  std::vector<std::shared_ptr<const storage::DiskImage>> backups_;
+};
+
+TEST_F(RestoreAcrossGrowthTest, RecordsWithoutBytesReachTheNewReplicas) {
+  start_servers({0, 1, 2, 3, 4, 5});
+  expect_restored_records();
+}
+
+TEST_F(RestoreAcrossGrowthTest, NothingIsAbsentUntilEveryServerHasHandedOverItsRecords) {
+  start_servers({3, 4, 5});
+  for (int start_count = 1; start_count <= 2; ++start_count) {
+    cluster_.run_for(30s);
+    EXPECT_TRUE(has_error(cluster_.read_file(3, clip_), ErrorCause::kUnavailable));
+    EXPECT_TRUE(has_error(cluster_.list_uploads(3), ErrorCause::kUnavailable));
+    EXPECT_TRUE(has_error(list_holds(), ErrorCause::kUnavailable));
+    EXPECT_FALSE(cluster_.reserve_ordinal(3, {.truck = removed_.key.truck, .name = "removed"}));
+    EXPECT_THAT(cluster_.get_node(3).get_status().unready_cause,
+                HasSubstr("server-0, server-1, server-2;"));
+    for (const std::size_t index : {3, 4, 5}) cluster_.cut_power(index);
+    start_servers({3, 4, 5});
+  }
+  start_servers({0, 1, 2});
+  expect_restored_records();
+}
+
+class SingleServerDirectoryTest : public ::testing::Test {
+ protected:
+  Expected<std::unique_ptr<Node>> join_cluster(bool has_documents = false) {
+    return Node::create({.name = "member", .has_documents = has_documents}, server_.get_store(0),
+                        random_, server_.get_time(), [](ServerId, const PeerFrame&) {});
+  }
+
+  SeededRandom random_{1};
+  TestCluster server_{{.server_count = 1}};
+};
+
+TEST_F(SingleServerDirectoryTest, RulesKeepItOutOfACluster) {
+  ASSERT_TRUE(server_.wait_for_result<catalog::RetentionRules>([&](auto callback) {
+    server_.get_node(0).get_policy().set_retention({{{"*", 5s}}}, std::nullopt, callback);
+  }));
+  EXPECT_TRUE(has_error(join_cluster(), ErrorCause::kInvalidArgument));
+}
+
+TEST_F(SingleServerDirectoryTest, ACatalogRootKeepsItOutOfACluster) {
+  ASSERT_TRUE(server_.merge_state(0, storage::make_root_key("truck"),
+                                  {.catalog_root = storage::CatalogRoot{.number = 1}}));
+  EXPECT_TRUE(has_error(join_cluster(), ErrorCause::kInvalidArgument));
+}
+
+TEST_F(SingleServerDirectoryTest, OnlyAnUnusedOneJoinsACluster) {
+  EXPECT_TRUE(has_error(join_cluster(/*has_documents=*/true), ErrorCause::kInvalidArgument));
+  EXPECT_TRUE(join_cluster());
+}
+
+}  // namespace
+}  // namespace haul::cluster::testing
