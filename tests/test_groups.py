@@ -63,7 +63,8 @@ def test_any_server_selects_by_labels_across_pages_and_restarts(testbed):
     assert [row["name"] for row in page["trucks"]] == names[:2]
     assert len(call_api(first, "/v1/labels", {"selector": "depot=leeds"})["trucks"]) == 1501
     assert read_json_lines(first, "fleet status", "--selector", "depot=york") == []
-    for labels in (["depot"], ["a b=c"], ["a=b,c"], ["a=\n"], [f"k{n}=v" for n in range(15)]):
+    for labels in (["depot"], ["a b=c"], ["a=b,c"], ["a=\n"], ["a=b "], ["a= b"],
+                   [f"k{n}=v" for n in range(15)]):
         assert first.run_admin("fleet label", "--truck", names[0], *labels).returncode == 2
     for selector in ("", "depot", "depot="):
         assert first.run_admin("fleet status", "--selector", selector).returncode == 2

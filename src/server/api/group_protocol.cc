@@ -48,6 +48,10 @@ Expected<LabelChange> parse_label_change(QueryParameters parameters) {
   }
   for (const std::string& truck : trucks) HAUL_TRY(tls::validate_name(truck));
   for (const auto& [key, value] : *labels) {
+    if (value.starts_with(' ') || value.ends_with(' ')) {
+      return make_error(ErrorCause::kInvalidArgument,
+                        "the value {:?} of the label {:?} starts or ends with a space", value, key);
+    }
     if (value.find(',') == std::string::npos) continue;
     return make_error(ErrorCause::kInvalidArgument,
                       "the value of the label {:?} has a comma, which separates selectors", key);

@@ -16,8 +16,11 @@ struct GroupLayer {
   std::optional<std::uint32_t> percent;  // Set for a rollout, which overrides the group's layer.
   std::string text;                      // An empty one ends the layer.
   std::string stop_cause;                // Empty unless the rollout has stopped.
+  // The server sets both, as versions of its document. They are 0 from release 0.3.0.
+  std::uint64_t creation_version = 0;  // Of the first write with this selector.
+  std::uint64_t start_version = 0;  // Of the first of the consecutive writes of a rollout's text.
 
-  HAUL_FIELDS(selector, percent, text, stop_cause)
+  HAUL_FIELDS(selector, percent, text, stop_cause, creation_version, start_version)
   bool operator==(const GroupLayer&) const = default;
 };
 

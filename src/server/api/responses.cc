@@ -111,7 +111,7 @@ void add_document(JsonWriter& json, std::string_view key, const TruckStatus& tru
   for (const upload::DocumentVersion& candidate : truck.latest_documents) {
     if (candidate.kind == kind) latest = candidate;
   }
-  if (latest.version == 0 && report.document.version == 0) return;
+  if (latest.version == 0 && report.document.version == 0 && report.applied_version == 0) return;
   if (kind == upload::DocumentKind::kGroupConfiguration && truck.report.is_from_old_agent()) {
     report = {latest, "rejected", 0, "an agent of release 0.2 has no groups; upgrade it"};
   } else if (upload::supersedes_version(latest, report.document.version)) {

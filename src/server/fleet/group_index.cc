@@ -10,6 +10,12 @@ namespace haul::fleet {
 namespace {
 
 constexpr std::size_t kMaxCachedAssignmentCount = 1024;
+constexpr std::int64_t kMaxWriteLeadSeconds = 86'400;
+
+// Of a document's version, which a stolen server key may have forged.
+std::uint64_t get_write_seconds(std::uint64_t version) {
+  return std::min<std::uint64_t>(version / 1000, UINT32_MAX);
+}
 
 std::uint64_t compute_hash(Bytes bytes) {
   return load_big_endian<std::uint64_t>(compute_sha256(bytes).data());
@@ -34,7 +40,7 @@ std::string make_layer_key(const upload::Labels& selector, bool is_rollout) {
 }
 
 bool is_in_rollout(const std::string& truck, std::uint32_t percent) {
-  return compute_hash(to_bytes(truck)) % 100 < percent;
+  return percent >= 100 || compute_hash(to_bytes(truck)) % 100 < percent;
 }
 
 std::optional<std::string> GroupIndex::update_document(const Document& document) {
@@ -49,79 +55,159 @@ std::optional<std::string> GroupIndex::update_document(const Document& document)
   std::string truck = document.key.substr(kLabelPrefix.size(), slash_index - kLabelPrefix.size());
   const upload::Label label{document.key.substr(slash_index + 1),
                             std::string(to_string_view(document.content))};
-  upload::Labels& labels = labels_[truck];
+  auto& [labels, versions] = trucks_[truck];
+  versions[label.key] = document.version;
   std::erase_if(labels, [&](const upload::Label& other) { return other.key == label.key; });
   if (!label.value.empty()) labels.insert(std::ranges::lower_bound(labels, label), label);
-  if (labels.empty()) labels_.erase(truck);
   return truck;
 }
 
 void GroupIndex::update_layer(const Document& document) {
-  assignments_.clear();
+  contents_.clear();
   std::erase_if(layers_, [&](const Layer& layer) { return layer.key == document.key; });
-  const auto layer = decode_tagged<admin::GroupLayer>(Bytes(document.content));
-  if (!layer || layer->text.empty()) return;
+  auto layer = decode_tagged<admin::GroupLayer>(Bytes(document.content));
+  if (!layer) return;
+  if (layer->start_version == 0) layer->start_version = document.version;
+  for (const upload::Label& label : layer->selector) selector_keys_.insert(label.key);
   layers_.insert(std::ranges::upper_bound(layers_, get_precedence(*layer), {}, get_precedence),
-                 {*layer, document.key});
+                 {*layer, document.key, document.version});
+}
+
+void GroupIndex::set_fleet_version(std::uint64_t version) {
+  const std::lock_guard lock(mutex_);
+  fleet_version_ = std::max(fleet_version_, version);
+}
+
+void GroupIndex::set_time(std::int64_t unix_seconds) {
+  const std::lock_guard lock(mutex_);
+  max_unix_seconds_ = std::max<std::int64_t>(unix_seconds, 0) + kMaxWriteLeadSeconds;
+}
+
+bool GroupIndex::Layer::has_ended(std::uint64_t fleet_version) const {
+  return text.empty() || (selector.empty() && version <= fleet_version);
 }
 
 upload::Labels GroupIndex::get_labels(const std::string& truck) const {
   const std::lock_guard lock(mutex_);
-  const auto entry = labels_.find(truck);
-  return entry == labels_.end() ? upload::Labels() : entry->second;
+  const auto entry = trucks_.find(truck);
+  return entry == trucks_.end() ? upload::Labels() : entry->second.labels;
 }
 
 admin::LabelPage GroupIndex::list_trucks(const admin::LabelsQuery& query, std::size_t limit) const {
   admin::LabelPage page;
   const std::lock_guard lock(mutex_);
-  auto entry = labels_.upper_bound(query.cursor);
-  for (; entry != labels_.end() && page.trucks.size() < limit; ++entry) {
-    if (upload::matches_selector(entry->second, query.selector))
-      page.trucks.push_back({entry->first, entry->second});
+  auto entry = trucks_.upper_bound(query.cursor);
+  for (; entry != trucks_.end() && page.trucks.size() < limit; ++entry) {
+    const upload::Labels& labels = entry->second.labels;
+    if (!labels.empty() && upload::matches_selector(labels, query.selector))
+      page.trucks.push_back({entry->first, labels});
   }
-  if (entry != labels_.end()) page.next = page.trucks.back().name;
+  if (entry != trucks_.end()) page.next = page.trucks.back().name;
   return page;
 }
 
 std::vector<admin::GroupLayer> GroupIndex::list_layers() const {
   const std::lock_guard lock(mutex_);
-  return {layers_.begin(), layers_.end()};
+  std::vector<admin::GroupLayer> layers;
+  std::ranges::copy_if(layers_, std::back_inserter(layers),
+                       [this](const Layer& layer) { return !layer.has_ended(fleet_version_); });
+  return layers;
 }
 
 std::optional<admin::GroupLayer> GroupIndex::find_layer(const std::string& key) const {
   const std::lock_guard lock(mutex_);
   const auto layer = std::ranges::find(layers_, key, &Layer::key);
-  if (layer == layers_.end()) return std::nullopt;
+  if (layer == layers_.end() || layer->has_ended(fleet_version_)) return std::nullopt;
   return static_cast<const admin::GroupLayer&>(*layer);
 }
 
-auto GroupIndex::get_assignment(const std::string& truck) const
-    -> std::shared_ptr<const Assignment> {
-  const upload::Labels labels = get_labels(truck);
+auto GroupIndex::get_assignment(const std::string& truck, std::uint64_t held_version,
+                                std::optional<std::uint64_t> fleet_version) const -> Assignment {
+  static const TruckLabels kNoLabels;
   const std::lock_guard lock(mutex_);
+  const auto entry = trucks_.find(truck);
+  const TruckLabels& truck_labels = entry == trucks_.end() ? kNoLabels : entry->second;
+  const auto& [labels, label_versions] = truck_labels;
+  // Of the latest write that the truck must receive even if the content is unchanged.
+  std::uint64_t order_version = 0;
+  for (const auto& [key, version] : label_versions) {
+    if (selector_keys_.contains(key)) order_version = std::max(order_version, version);
+  }
+  std::uint64_t write_version = order_version;
+  bool has_group = false;
   std::vector<std::size_t> indexes;
   for (std::size_t index = 0; index < layers_.size(); ++index) {
     const Layer& layer = layers_[index];
-    if (upload::matches_selector(labels, layer.selector) && layer.stop_cause.empty() &&
-        (!layer.percent || is_in_rollout(truck, *layer.percent)))
-      indexes.push_back(index);
+    if (!upload::matches_selector(labels, layer.selector)) continue;
+    const bool is_active =
+        !layer.has_ended(fleet_version.value_or(fleet_version_)) && layer.stop_cause.empty();
+    // Neither a stop nor the fleet's configuration dates the rollout that it withdraws.
+    const bool is_withdrawn = !is_active && !layer.text.empty();
+    write_version = std::max(write_version, layer.version + (is_withdrawn ? 1000 : 0));
+    has_group |= !layer.percent;
+    const bool is_included = is_active && is_in_rollout(truck, layer.percent.value_or(100));
+    if (is_included) indexes.push_back(index);
+    if (is_included || !layer.percent) order_version = std::max(order_version, layer.start_version);
   }
-  if (const auto entry = assignments_.find(indexes); entry != assignments_.end())
-    return entry->second;
-  const auto assignment = std::make_shared<Assignment>();
-  Buffer content;
+  const Content content = join_layers(indexes);
+  const GroupVersion held = GroupVersion::decode(held_version);
+  Assignment assignment{{get_write_seconds(write_version), content.hash}, content.bytes};
+  if (held.hash != content.hash ||
+      (held_version != 0 && held.unix_seconds < get_write_seconds(order_version))) {
+    assignment.relation = is_version_known(held, assignment.version, truck_labels, has_group)
+                              ? Relation::kDifferent
+                              : Relation::kUnknown;
+  }
   for (const std::size_t index : indexes) {
     const Layer& layer = layers_[index];
-    if (!content.empty()) content.push_back(upload::kLayerSeparator);
-    content.insert(content.end(), layer.text.begin(), layer.text.end());
-    if (layer.percent) assignment->rollout_keys.push_back(layer.key);
+    if (!layer.percent) continue;
+    std::uint64_t entry_version = layer.start_version;
+    for (const upload::Label& label : layer.selector) {
+      if (const auto version = label_versions.find(label.key); version != label_versions.end())
+        entry_version = std::max(entry_version, version->second);
+    }
+    std::vector<std::size_t> other_indexes = indexes;
+    std::erase(other_indexes, index);
+    assignment.rollouts[layer.key] =
+        held.hash == content.hash ||
+        (held.hash != 0 && held.unix_seconds >= get_write_seconds(entry_version) &&
+         held.hash != join_layers(other_indexes).hash);
   }
-  // 48 bits, which JSON readers keep exact.
-  const std::uint64_t version = content.empty() ? 0 : (compute_hash(content) >> 16) | 1;
-  assignment->document = std::make_shared<upload::TruckDocument>(upload::TruckDocument{
-      {upload::DocumentKind::kGroupConfiguration, version}, std::move(content)});
-  if (assignments_.size() == kMaxCachedAssignmentCount) assignments_.clear();
-  return assignments_[indexes] = assignment;
+  return assignment;
+}
+
+bool GroupIndex::is_version_known(GroupVersion held, GroupVersion assigned,
+                                  const TruckLabels& truck, bool has_group) const {
+  const auto has_layer = [this](auto predicate) { return std::ranges::any_of(layers_, predicate); };
+  if (held.unix_seconds > assigned.unix_seconds) {
+    // The truck may have left a group during a write of its layer. A future version is forged.
+    const auto has_label = [&](const upload::Label& label) {
+      return truck.versions.contains(label.key);
+    };
+    return has_layer([&](const Layer& layer) {
+             return get_write_seconds(layer.version) == held.unix_seconds &&
+                    std::ranges::all_of(layer.selector, has_label);
+           }) ||
+           (has_group && held.unix_seconds > max_unix_seconds_);
+  }
+  // A version from before the first layer is from before a rebuild, or from another cluster. The
+  // operator may not have restored the truck's group yet.
+  return held.hash == 0 || has_group || has_layer([&](const Layer& layer) {
+           return get_write_seconds(layer.creation_version) <= held.unix_seconds;
+         });
+}
+
+auto GroupIndex::join_layers(const std::vector<std::size_t>& indexes) const -> Content {
+  if (const auto entry = contents_.find(indexes); entry != contents_.end()) return entry->second;
+  Buffer bytes;
+  for (const std::size_t index : indexes) {
+    if (!bytes.empty()) bytes.push_back(upload::kLayerSeparator);
+    bytes.insert(bytes.end(), layers_[index].text.begin(), layers_[index].text.end());
+  }
+  const std::uint64_t hash =
+      bytes.empty() ? 0 : GroupVersion::decode(compute_hash(bytes) >> 16 | 1).hash;
+  if (contents_.size() == kMaxCachedAssignmentCount) contents_.clear();
+  return contents_[indexes] = {std::make_shared<Buffer>(std::move(bytes)), hash};
 }
 
 }  // namespace haul::fleet

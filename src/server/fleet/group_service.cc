@@ -1,8 +1,10 @@
 #include "server/fleet/group_service.h"
 
-#include <spdlog/spdlog.h>
+#include <set>
 
 #include "base/tagged_codec.h"
+#include "base/text.h"
+#include "server/fleet/configuration_keys.h"
 
 namespace haul::fleet {
 namespace {
@@ -10,11 +12,15 @@ namespace {
 using admin::GroupLayer;
 
 constexpr std::size_t kLabelPageSize = 4096;
+// Above it, one notification for all trucks replaces those for each.
+constexpr std::size_t kMaxNamedTruckCount = 1024;
 constexpr std::size_t kMaxLayerCount = 512;
 // Of all layers, since one truck may match each.
 constexpr std::size_t kMaxLayersSize = upload::kMaxTruckDocumentSize - kMaxLayerCount;
-// A truck also rolls back if it loses its coverage during the trial.
-constexpr std::size_t kMinStoppingFailurePercent = 10;
+
+std::string make_fleet_configuration_key() {
+  return format_order_key({upload::DocumentKind::kFleetConfiguration});
+}
 
 Expected<upload::Labels> apply_change(upload::Labels labels, const upload::Labels& changes) {
   std::erase_if(labels, [&](const upload::Label& label) {
@@ -34,23 +40,27 @@ void GroupService::change_labels(const admin::LabelChange& change,
   // The read makes each version higher than every earlier one, whatever the clocks say.
   const std::string prefix = change.trucks.size() == 1 ? make_label_key(change.trucks.front(), "")
                                                        : std::string(kLabelPrefix);
-  replicator_.read_documents(
-      prefix, [this, change, callback = std::move(callback)](const Expected<>& result) {
-        if (!result) return callback(make_unexpected(result.error()));
-        admin::LabelPage page;
-        std::vector<Document> documents;
-        for (const std::string& truck : std::set(change.trucks.begin(), change.trucks.end())) {
-          const auto labels = apply_change(index_.get_labels(truck), change.labels);
-          if (!labels) {
-            return callback(
-                make_error(labels.error().cause, "truck {:?}: {}", truck, labels.error().message));
-          }
-          page.trucks.push_back({truck, *labels});
-          for (const auto& [key, value] : change.labels)
-            documents.push_back(orders_.make_document(make_label_key(truck, key), to_bytes(value)));
-        }
-        orders_.write_orders(std::move(documents), bind_value(callback, std::move(page)));
-      });
+  replicator_.read_documents(prefix, [this, change,
+                                      callback = std::move(callback)](const Expected<>& result) {
+    if (!result) return callback(make_unexpected(result.error()));
+    admin::LabelPage page;
+    std::vector<Document> documents;
+    for (const std::string& truck : std::set(change.trucks.begin(), change.trucks.end())) {
+      const auto labels = apply_change(index_.get_labels(truck), change.labels);
+      if (!labels) {
+        return callback(
+            make_error(labels.error().cause, "truck {:?}: {}", truck, labels.error().message));
+      }
+      page.trucks.push_back({truck, *labels});
+      // The time of the truck's configuration must not fall when it leaves a group.
+      const std::uint64_t min_version = index_.get_assignment(truck).version.unix_seconds * 1000;
+      for (const auto& [key, value] : change.labels) {
+        documents.push_back(orders_.make_document(make_label_key(truck, key), to_bytes(value)));
+        documents.back().version = std::max(documents.back().version, min_version);
+      }
+    }
+    orders_.write_orders(std::move(documents), bind_value(callback, std::move(page)));
+  });
 }
 
 void GroupService::list_labels(const admin::LabelsQuery& query,
@@ -62,16 +72,23 @@ void GroupService::list_labels(const admin::LabelsQuery& query,
       });
 }
 
-void GroupService::list_layers(Callback<Layers> callback) {
+void GroupService::read_layers(ResultCallback callback) {
   replicator_.read_documents(std::string(kGroupPrefix),
                              [this, callback = std::move(callback)](const Expected<>& result) {
-                               callback(result.map([this] { return index_.list_layers(); }));
+                               if (!result) return callback(result);
+                               replicator_.read_documents(make_fleet_configuration_key(), callback);
                              });
 }
 
+void GroupService::list_layers(Callback<Layers> callback) {
+  read_layers([this, callback = std::move(callback)](const Expected<>& result) {
+    callback(result.map([this] { return index_.list_layers(); }));
+  });
+}
+
 void GroupService::check_layer(const GroupLayer& layer, ResultCallback callback) {
-  list_layers([this, layer, callback = std::move(callback)](const Expected<Layers>& layers) {
-    if (!layers) return callback(make_unexpected(layers.error()));
+  read_layers([this, layer, callback = std::move(callback)](const Expected<>& result) {
+    if (!result) return callback(result);
     const auto rollout = index_.find_layer(make_layer_key(layer.selector, /*is_rollout=*/true));
     if (!rollout || rollout->stop_cause.empty() || rollout->text != layer.text) return callback({});
     callback(make_error(ErrorCause::kFailed,
@@ -94,17 +111,66 @@ Expected<> GroupService::check_limits(const GroupLayer& layer) const {
                     layers.size() + 1, size, kMaxLayerCount, kMaxLayersSize);
 }
 
-Document GroupService::make_document(const GroupLayer& layer) const {
-  return orders_.make_document(make_layer_key(layer.selector, layer.percent.has_value()),
-                               encode_tagged(layer));
+bool GroupService::continues_rollout(const GroupLayer& layer) const {
+  const auto rollout = index_.find_layer(make_layer_key(layer.selector, /*is_rollout=*/true));
+  return layer.percent && rollout && rollout->text == layer.text;
+}
+
+// A rollout lies above the configuration that it is to replace, so it could not try their removal.
+Expected<> GroupService::check_omitted_keys(const GroupLayer& layer) const {
+  if (layer.percent.value_or(0) == 0 || continues_rollout(layer)) return {};
+  std::string base_text;
+  if (!layer.selector.empty()) {
+    const auto base = index_.find_layer(make_layer_key(layer.selector, /*is_rollout=*/false));
+    if (base) base_text = base->text;
+  } else if (const DocumentPtr base = table_.find_document(make_fleet_configuration_key())) {
+    base_text = to_string_view(base->content);
+  }
+  const std::vector<std::string> keys = list_omitted_keys(base_text, layer.text);
+  if (keys.empty()) return {};
+  return make_error(
+      ErrorCause::kInvalidArgument,
+      "the file omits {}, which the {}'s present configuration would keep in effect "
+      "during the rollout; add each with its new value, or configure without --percent",
+      escape_unprintable(fmt::to_string(fmt::join(keys, ", "))),
+      layer.selector.empty() ? "fleet" : "group");
+}
+
+std::uint64_t GroupService::get_version(const std::string& key) const {
+  const DocumentPtr document = table_.find_document(key);
+  return document ? document->version : 0;
+}
+
+Document GroupService::make_document(GroupLayer layer) const {
+  Document document =
+      orders_.make_document(make_layer_key(layer.selector, layer.percent.has_value()), {});
+  const DocumentPtr previous = table_.find_document(document.key);
+  // A GroupVersion counts seconds, and must differ from that of the previous text.
+  if (previous) {
+    document.version =
+        std::max(document.version, previous->version + (continues_rollout(layer) ? 1 : 1000));
+  }
+  if (layer.selector.empty())
+    document.version = std::max(document.version, get_version(make_fleet_configuration_key()) + 1);
+  layer.creation_version = layer.start_version = document.version;
+  if (previous) {
+    const auto previous_layer = decode_tagged<GroupLayer>(Bytes(previous->content));
+    if (previous_layer) layer.creation_version = previous_layer->creation_version;
+  }
+  if (continues_rollout(layer))
+    layer.start_version = index_.find_layer(document.key).value().start_version;
+  document.content = encode_tagged(layer);
+  return document;
 }
 
 void GroupService::set_layer(const GroupLayer& layer, Callback<Layers> callback) {
   if (layer.percent == 0U && !layer.text.empty())
     return set_layer({layer.selector, 0}, std::move(callback));
   check_layer(layer, [this, layer, callback = std::move(callback)](const Expected<>& check) {
-    if (const Expected<> result = check.and_then([&] { return check_limits(layer); }); !result)
-      return callback(make_unexpected(result.error()));
+    const Expected<> validity = check.and_then([&] { return check_limits(layer); }).and_then([&] {
+      return check_omitted_keys(layer);
+    });
+    if (!validity) return callback(make_unexpected(validity.error()));
     std::vector<Document> documents{make_document(layer)};
     if (!layer.percent) documents.push_back(make_document({layer.selector, 0}));
     orders_.write_orders(std::move(documents), [this, callback](const Expected<>& result) {
@@ -117,47 +183,30 @@ void GroupService::set_fleet_configuration(const std::string& text, std::uint64_
                                            Callback<admin::Configuration> callback) {
   check_layer({.text = text}, [=, this, callback = std::move(callback)](const Expected<>& check) {
     if (!check) return callback(make_unexpected(check.error()));
-    orders_.set_configuration(
-        "", text, reported_version, [this, callback](const Expected<admin::Configuration>& result) {
-          if (!result || !index_.find_layer(make_layer_key({}, /*is_rollout=*/true)))
-            return callback(result);
-          orders_.write_orders({make_document({.percent = 0})}, bind_value(callback, *result));
-        });
+    // This one write also ends the rollout, and a later stop of it.
+    const std::uint64_t rollout_version = get_version(make_layer_key({}, /*is_rollout=*/true));
+    orders_.set_configuration("", text, std::max(reported_version, rollout_version), callback);
   });
 }
 
-void GroupService::record_reports(const std::vector<admin::TruckStatus>& trucks) {
-  for (const admin::TruckStatus& truck : trucks) {
-    for (const upload::DocumentReport& report : truck.report.documents) {
-      if (report.document.kind != upload::DocumentKind::kGroupConfiguration) continue;
-      const auto assignment = index_.get_assignment(truck.name);
-      if (report.document != assignment->document->id || report.state == "trial") continue;
-      for (const std::string& key : assignment->rollout_keys)
-        record_outcome(key, truck.name, report);
-    }
-  }
-}
-
-void GroupService::record_outcome(const std::string& rollout_key, const std::string& truck,
-                                  const upload::DocumentReport& report) {
-  std::optional<GroupLayer> layer = index_.find_layer(rollout_key);
-  if (!layer) return;
-  Outcomes& outcomes = outcomes_[rollout_key];
-  if (outcomes.text != layer->text) outcomes = {layer->text};
-  const bool is_applied = report.state == "applied";
-  (is_applied ? outcomes.applied_trucks : outcomes.failed_trucks).insert(truck);
-  (is_applied ? outcomes.failed_trucks : outcomes.applied_trucks).erase(truck);
-  const std::size_t failed_count = outcomes.failed_trucks.size();
-  const std::size_t total_count = failed_count + outcomes.applied_trucks.size();
-  if (is_applied || 100 * failed_count < kMinStoppingFailurePercent * total_count) return;
-  layer->stop_cause = fmt::format("it failed on {} of {} trucks, on {:?} with: {}", failed_count,
-                                  total_count, truck, report.error);
-  spdlog::warn("stopping the rollout to {:?}: {}", upload::format_labels(layer->selector),
-               layer->stop_cause);
-  outcomes_.erase(rollout_key);
-  // With the lowest version that replaces this rollout, it replaces no later order. After a
-  // failure, anti-entropy delivers it.
-  replicator_.write_documents({{rollout_key, 0, encode_tagged(*layer)}}, [](const Expected<>&) {});
+void GroupService::confirm_assignments(
+    std::function<void(const std::string& truck)> handle_change) {
+  if (is_confirming_) return;
+  const auto requests =
+      std::make_shared<OrderIndex::ConfirmationRequests>(order_index_.take_confirmation_requests());
+  if (requests->empty()) return;
+  is_confirming_ = true;
+  const auto finish = [this, requests,
+                       handle_change = std::move(handle_change)](const Expected<>& result) {
+    is_confirming_ = false;
+    order_index_.finish_confirmation(*requests, result.has_value());
+    if (!result) return;
+    if (requests->size() > kMaxNamedTruckCount) return handle_change("");
+    for (const auto& [truck, held_version] : *requests) handle_change(truck);
+  };
+  replicator_.read_documents(std::string(kLabelPrefix), [this, finish](const Expected<>& result) {
+    result ? read_layers(finish) : finish(result);
+  });
 }
 
 }  // namespace haul::fleet

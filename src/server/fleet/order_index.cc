@@ -15,6 +15,10 @@ std::uint64_t get_version(const upload::TruckDocumentPtr& document) {
   return document ? document->id.version : 0;
 }
 
+bool is_configuration(DocumentKind kind) {
+  return kind == DocumentKind::kFleetConfiguration || kind == DocumentKind::kTruckConfiguration;
+}
+
 }  // namespace
 
 std::optional<std::string> OrderIndex::update_document(const Document& document,
@@ -41,8 +45,8 @@ std::optional<std::string> OrderIndex::update_document(const Document& document,
 
 void OrderIndex::publish_order(const OrderKey& key, const Document& document) {
   TruckDocument order{{key.kind, document.version}, document.content};
-  if (key.kind == DocumentKind::kFleetConfiguration ||
-      key.kind == DocumentKind::kTruckConfiguration) {
+  if (key.kind == DocumentKind::kFleetConfiguration) groups_.set_fleet_version(document.version);
+  if (is_configuration(key.kind)) {
     const auto [text, warning] = translate_rules(to_string_view(document.content));
     // The higher version reaches a truck that has received the original from release 0.2.
     if (text) {
@@ -58,6 +62,7 @@ void OrderIndex::publish_order(const OrderKey& key, const Document& document) {
 void OrderIndex::add_unsynced_order(const OrderKey& key, std::uint64_t version) {
   const std::lock_guard lock(mutex_);
   latest_versions_[key.truck][key.kind] = version;
+  if (key.kind == DocumentKind::kFleetConfiguration) groups_.set_fleet_version(version);
 }
 
 void OrderIndex::suspend_requests() {
@@ -103,11 +108,11 @@ void OrderIndex::publish_requests(const std::string& truck) {
       TruckDocument{{DocumentKind::kRequests, version}, encode_tagged(list)});
 }
 
-std::vector<upload::TruckDocumentPtr> OrderIndex::list_documents(const std::string& truck) const {
+std::vector<upload::TruckDocumentPtr> OrderIndex::list_documents(
+    const std::string& truck, const upload::HeldVersions& held_versions) const {
   static const auto kNoRequests =
       std::make_shared<const TruckDocument>(TruckDocument{{DocumentKind::kRequests}});
   std::vector<upload::TruckDocumentPtr> documents{kNoRequests};
-  if (has_current_groups_) documents.push_back(groups_.get_assignment(truck)->document);
   const std::lock_guard lock(mutex_);
   for (const auto owner : {documents_.find(""), documents_.find(truck)}) {
     if (owner == documents_.end()) continue;
@@ -119,7 +124,70 @@ std::vector<upload::TruckDocumentPtr> OrderIndex::list_documents(const std::stri
       is_suspended_ && requests != requests_.end() && !requests->second.empty()) {
     documents.erase(documents.begin());
   }
+  // An agent of release 0.2 has no groups.
+  if (held_versions.contains(DocumentKind::kGroupConfiguration))
+    add_group_document(truck, held_versions, documents);
   return documents;
+}
+
+std::uint64_t OrderIndex::get_released_version(const OrderKey& key) const {
+  const auto owner = documents_.find(key.truck);
+  if (owner == documents_.end() || !owner->second.contains(key.kind)) return 0;
+  return get_version(owner->second.at(key.kind));
+}
+
+void OrderIndex::add_group_document(const std::string& truck,
+                                    const upload::HeldVersions& held_versions,
+                                    std::vector<upload::TruckDocumentPtr>& documents) const {
+  const std::uint64_t held_version = held_versions.at(DocumentKind::kGroupConfiguration);
+  const OrderKey fleet_key{DocumentKind::kFleetConfiguration};
+  const GroupIndex::Assignment assignment =
+      groups_.get_assignment(truck, held_version, get_released_version(fleet_key));
+  const auto confirmation = confirmations_.extract(truck);
+  if (assignment.relation != GroupIndex::Relation::kDifferent) return;
+  const std::uint64_t version = assignment.version.encode();
+  const auto make_document = [&] {
+    return std::make_shared<TruckDocument>(
+        TruckDocument{{DocumentKind::kGroupConfiguration, version}, *assignment.content});
+  };
+  // A new agent uploads once its subscription is confirmed, and has nothing to replace. The group
+  // comes first, so that an interrupted delivery needs no confirmation either.
+  if (held_version == 0 && std::ranges::none_of(held_versions, [](const auto& entry) {
+        return is_configuration(entry.first) && entry.second != 0;
+      })) {
+    documents.insert(documents.begin(), make_document());
+    return;
+  }
+  const auto is_unsynced = [this](const OrderKey& key) {
+    const auto owner = latest_versions_.find(key.truck);
+    return owner != latest_versions_.end() && owner->second.contains(key.kind) &&
+           owner->second.at(key.kind) != get_released_version(key);
+  };
+  // Their release lists the documents again.
+  if (!is_unsynced(fleet_key) && !is_unsynced({DocumentKind::kTruckConfiguration, truck})) {
+    if (confirmation && confirmation.mapped() == std::pair(held_version, version))
+      return documents.push_back(make_document());
+    confirmation_requests_[truck] = held_version;
+  }
+  std::erase_if(documents, [](const upload::TruckDocumentPtr& document) {
+    return is_configuration(document->id.kind);
+  });
+}
+
+auto OrderIndex::take_confirmation_requests() -> ConfirmationRequests {
+  const std::lock_guard lock(mutex_);
+  return std::exchange(confirmation_requests_, {});
+}
+
+void OrderIndex::finish_confirmation(const ConfirmationRequests& requests, bool is_success) {
+  for (const auto& [truck, held_version] : requests) {
+    const std::lock_guard lock(mutex_);
+    if (is_success) {
+      confirmations_[truck] = {held_version, groups_.get_assignment(truck).version.encode()};
+    } else {
+      confirmation_requests_.try_emplace(truck, held_version);
+    }
+  }
 }
 
 std::vector<upload::DocumentVersion> OrderIndex::list_latest_versions(
@@ -138,10 +206,36 @@ std::vector<upload::DocumentVersion> OrderIndex::list_latest_versions(
   return result;
 }
 
+// Shows a configuration without content as version 0, and an equivalent one as the latest.
+void OrderIndex::annotate_group_report(admin::TruckStatus& truck) const {
+  const auto normalize_version = [](std::uint64_t version) {
+    return GroupVersion::decode(version).hash == 0 ? 0 : version;
+  };
+  upload::DocumentReport absent_report;
+  upload::DocumentReport* report = &absent_report;
+  for (upload::DocumentReport& entry : truck.report.documents) {
+    if (entry.document.kind == DocumentKind::kGroupConfiguration) report = &entry;
+  }
+  std::uint64_t& version = report->document.version;
+  const GroupIndex::Assignment assignment = groups_.get_assignment(truck.name, version);
+  if (assignment.relation == GroupIndex::Relation::kUnknown) {
+    report->state = "pending";
+    report->error = fmt::format(
+        "the truck has version {}, which this server lacks; after a restore, label the truck and "
+        "set the configuration of its group again",
+        version);
+  } else if (assignment.relation == GroupIndex::Relation::kDifferent) {
+    version = assignment.version.encode();
+    *report = {report->document, "pending", report->applied_version};
+  }
+  version = normalize_version(version);
+  report->applied_version = normalize_version(report->applied_version);
+  truck.latest_documents.push_back({DocumentKind::kGroupConfiguration, version});
+}
+
 void OrderIndex::annotate_truck(admin::TruckStatus& truck) const {
   truck.latest_documents = list_latest_versions(truck.name);
-  if (!has_current_groups_)
-    truck.latest_documents.push_back(groups_.get_assignment(truck.name)->document->id);
+  annotate_group_report(truck);
   truck.labels = groups_.get_labels(truck.name);
   const std::lock_guard lock(mutex_);
   for (upload::DocumentReport& report : truck.report.documents) {

@@ -11,6 +11,7 @@ namespace {
 
 constexpr Duration kExpiryInterval = 1min;
 constexpr Duration kClockCheckInterval = 200ms;
+constexpr Duration kGroupUpdateInterval = 200ms;
 // A clock that is far ahead expires requests, and no peer restores those of a single server. So it
 // only hides them, unless its table is larger than this.
 constexpr std::size_t kMaxRetainedTableSize = 64 * kMebibyte;
@@ -40,12 +41,14 @@ FleetService::FleetService(runtime::EventLoop& loop, Backend& backend,
               hooks_.handle_access_change),
       orders_(documents_.get_store().get_table(), documents_.get_replicator(), random_,
               [this] { return read_order_clock(backend_); }),
-      groups_(order_index_.get_groups(), documents_.get_replicator(), orders_),
+      groups_(order_index_, documents_.get_store().get_table(), documents_.get_replicator(),
+              orders_),
+      rollouts_(order_index_.get_groups(), trucks_, documents_.get_replicator()),
       listings_(loop, data_directory / "listings", peers_, trucks_),
       reports_(loop, data_directory / "trucks", peers_, trucks_,
                [this](const std::vector<admin::TruckStatus>& trucks) {
                  orders_.record_progress(trucks);
-                 groups_.record_reports(trucks);
+                 rollouts_.record_reports(trucks);
                }),
       refill_(peers_, trucks_, listings_, [this] { reports_.start_snapshot(); }),
       view_(trucks_, order_index_, hooks_.collect_status, peers_,
@@ -54,7 +57,8 @@ FleetService::FleetService(runtime::EventLoop& loop, Backend& backend,
       placement_task_(loop.add_task(*this)),
       access_task_(loop.add_task(access_)),
       order_gate_task_(loop.add_task(order_gate_)),
-      clock_timer_(loop.add_timer(kClockCheckInterval, [this](TimePoint) { update_clock(); })) {
+      clock_timer_(loop.add_timer(kClockCheckInterval, [this](TimePoint) { update_clock(); })),
+      group_timer_(loop.add_timer(kGroupUpdateInterval, [this](TimePoint) { update_groups(); })) {
   for (const fleet::DocumentPtr& document : documents_.get_store().get_table().list_documents("")) {
     order_index_.update_document(*document, trucks_.read_time_ms() / 1000);
   }
@@ -82,10 +86,14 @@ void FleetService::update_clock() {
   last_expiry_time_ = 0;
 }
 
+void FleetService::update_groups() {
+  order_index_.set_time(trucks_.read_time_ms() / 1000);
+  groups_.confirm_assignments(hooks_.handle_order_change);
+  rollouts_.continue_count();
+}
+
 void FleetService::process(TimePoint /*now*/) {
   if (placement_ != backend_.get_placement()) update_peers();
-  if (order_index_.set_groups_current(last_expiry_time_ != 0 && has_all_orders()))
-    hooks_.handle_order_change("");
   backend_.get_node().set_merged_document_epoch(documents_.get_replicator().get_merged_epoch());
   backend_.get_node().announce_access_digest(access_.get_revocations().get_access_digest());
 }
@@ -155,7 +163,7 @@ void FleetService::answer_query(Bytes request, QueryResponder respond) {
   } else if (const auto* archive_query = std::get_if<ArchiveQuery>(&*query)) {
     answer_archive_query(backend_, *archive_query, std::move(respond));
   } else if (auto* update = std::get_if<TruckUpdate>(&*query)) {
-    groups_.record_reports(update->trucks);
+    rollouts_.record_reports(update->trucks);
     trucks_.merge_trucks(std::move(update->trucks), trucks_.read_time_ms() / 1000);
     respond({});
   } else {

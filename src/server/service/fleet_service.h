@@ -3,6 +3,7 @@
 
 #include "server/fleet/group_service.h"
 #include "server/fleet/order_gate.h"
+#include "server/fleet/rollout_monitor.h"
 #include "server/service/backend.h"
 #include "server/service/document_service.h"
 #include "server/service/fleet_view.h"
@@ -53,6 +54,7 @@ class FleetService final : private Task {
   [[nodiscard]] fleet::ServerRoles list_roles(std::vector<std::string> peers) const;
   [[nodiscard]] bool has_replica_majority(const std::set<std::string>& servers) const;
   void update_clock();
+  void update_groups();
   void update_peers();
   void answer_query(Bytes request, QueryResponder respond);
   void handle_document_change(const fleet::Document& document);
@@ -74,6 +76,7 @@ class FleetService final : private Task {
   fleet::AccessControl access_;
   fleet::OrderService orders_;
   fleet::GroupService groups_;
+  fleet::RolloutMonitor rollouts_;
   ListingService listings_;
   ReportService reports_;
   RefillService refill_;
@@ -82,6 +85,7 @@ class FleetService final : private Task {
   runtime::EventLoop::Registration access_task_;
   runtime::EventLoop::Registration order_gate_task_;
   runtime::EventLoop::Registration clock_timer_;
+  runtime::EventLoop::Registration group_timer_;
 };
 
 }  // namespace haul::server

@@ -244,9 +244,13 @@ class SpoolAgent final : public Agent {
   }
 
   bool poll_drained(TimePoint now) override {
-    return pipeline_->poll_drained(now) && control_.is_idle();
+    return (control_.find_conflict() || pipeline_->poll_drained(now)) && control_.is_idle();
   }
-  [[nodiscard]] Expected<> report_outcome() const override { return pipeline_->report_outcome(); }
+  [[nodiscard]] Expected<> report_outcome() const override {
+    if (const std::optional<Error> conflict = control_.find_conflict())
+      return make_unexpected(*conflict);
+    return pipeline_->report_outcome();
+  }
 
  private:
   [[nodiscard]] const TruckState& get_truck_state() const { return store_->get_state().truck; }

@@ -59,25 +59,12 @@ RemoteControl::RemoteControl(SpoolContext& context, const AgentEnvironment& envi
 
 void RemoteControl::restart_channel() {
   const AgentConfig& config = context_.config;
-  // Only a server's time resets a quota.
-  const bool needs_time = std::ranges::any_of(budget_.list_links(), [this](const auto& link) {
-    return budget_.is_reset_due(link, environment_.read_system_time() / 1s);
-  });
-  const bool has_subscribed = context_.store.get_state().truck.has_subscribed;
-  // A received configuration would otherwise stay in effect after its replacement.
-  const bool needs_orders =
-      !has_subscribed || std::ranges::any_of(config.spool.rules.rules, &Rule::is_on_request) ||
-      std::ranges::any_of(trial_.get_slots(), [](const control::SettingsSlot& slot) {
-        return slot.kind != DocumentKind::kCertificate &&
-               (!slot.confirmed.content.empty() || !slot.latest.content.empty());
-      });
-  if (!channel_ && config.runs_once && !needs_time && !needs_orders) return;
   const auto last_route = channel_ ? channel_->get_last_route() : std::nullopt;
   channel_.emplace(
       environment_.driver, config.client,
       control::Channel::Handlers{[this] { handle_connection(); },
                                  std::bind_front(&RemoteControl::handle_message, this)},
-      context_.now + (has_subscribed ? kStartDelay : 0s));
+      context_.now + (has_orders() ? kStartDelay : 0s));
   channel_->set_last_route(last_route);
   channel_->set_udp_headers(config.has_udp_headers);
   activity_time_ = context_.now;
@@ -86,7 +73,7 @@ void RemoteControl::restart_channel() {
 
 Expected<> RemoteControl::apply_stored_settings(bool is_reload) {
   const auto apply_documents = [this](bool may_suspend) {
-    return trial_.apply_stored_documents(context_.now, /*resumes_trial=*/channel_.has_value(),
+    return trial_.apply_stored_documents(context_.now, /*resumes_trial=*/true,
                                          may_suspend && !context_.config.runs_once);
   };
   check_truck_name();
@@ -106,7 +93,7 @@ bool RemoteControl::check_truck_name() {
   trial_.forget_truck_documents();
   lister_ = control::SpoolLister(0);
   context_.requests = control::RequestTable({});
-  context_.store.edit_truck_state().has_subscribed = false;
+  context_.store.edit_truck_state().has_subscribed = has_subscribed_in_run_ = false;
   installed_version_ = 0;
   installation_error_.clear();
   start_time_ = context_.now;
@@ -150,37 +137,66 @@ void RemoteControl::update_links() {
 void RemoteControl::process(TimePoint now) {
   if (!channel_) return;
   channel_->process(now);
-  if (!context_.store.get_state().truck.has_subscribed) check_first_subscription();
+  if (!has_orders()) check_first_subscription();
   update_permissions();
+}
+
+// A single run may end before an order would reach it, so each waits as a new state does.
+bool RemoteControl::has_orders() const {
+  return context_.config.runs_once ? has_subscribed_in_run_
+                                   : context_.store.get_state().truck.has_subscribed;
+}
+
+// A new state has no confirmed configuration, and its own file may permit what the order forbids.
+bool RemoteControl::is_suspended() const {
+  return trial_.has_suspended_document() || (!context_.store.get_state().truck.has_subscribed &&
+                                             trial_.has_unresolved_configuration());
+}
+
+std::optional<Error> RemoteControl::find_conflict() const {
+  for (const control::SettingsSlot& slot : trial_.get_slots()) {
+    if (slot.kind == DocumentKind::kCertificate || slot.state != State::kRejected ||
+        !is_suspended())
+      continue;
+    return Error{ErrorCause::kInvalidArgument,
+                 fmt::format("no file is uploaded while the {} cannot be applied: {}",
+                             control::get_document_name(slot.kind), slot.error)};
+  }
+  return std::nullopt;
 }
 
 // A server sends its documents before it confirms the Subscribe.
 void RemoteControl::check_first_subscription() {
   const upload::Connection* connection = channel_->get_connection();
   bool is_finished = connection != nullptr && !connection->has_unconfirmed_bytes();
+  // A server replaces a configuration only after it has asked its peers.
+  if (is_finished && context_.store.get_state().truck.has_subscribed &&
+      !trial_.list_reports().empty()) {
+    is_finished = context_.now - connection->get_welcome_time() >= kDocumentWaitTime;
+  }
   if (is_finished && trial_.has_state(State::kPending)) {
     update_documents();
     is_finished = false;
   }
-  if (!is_finished) return;
+  if (!is_finished || is_suspended()) return;
+  has_subscribed_in_run_ = true;
   context_.store.edit_truck_state().has_subscribed = true;
   if (!context_.requests.has_open_request()) context_.requests.set_may_have_predecessor(false);
 }
 
 void RemoteControl::update_permissions() {
   const bool is_unknown =
-      channel_ && !context_.store.get_state().truck.has_subscribed &&
+      channel_ && !has_orders() &&
       upload_only_count_ <
           (context_.config.runs_once ? kMaxSingleRunUploadOnlyCount : kMaxUploadOnlyCount);
   if (channel_) {
     channel_->set_long_connect_timeout(is_unknown &&
                                        upload_only_count_ >= kLongTimeoutUploadOnlyCount);
   }
-  const bool is_suspended = trial_.has_suspended_document();
   // A truck that has never been online must still keep its free space.
   context_.may_drop_files =
-      !is_suspended && (!is_unknown || context_.now - start_time_ >= kConnectionWaitTime);
-  const bool may_save_files = !is_suspended && !is_unknown;
+      !is_suspended() && (!is_unknown || context_.now - start_time_ >= kConnectionWaitTime);
+  const bool may_save_files = !is_suspended() && !is_unknown;
   if (!std::exchange(context_.may_save_files, may_save_files) && may_save_files)
     pipeline_->request_full_update();
 }
@@ -281,7 +297,8 @@ void RemoteControl::update_documents() {
   // A server sends its documents before it confirms the Subscribe.
   const upload::Connection* connection = channel_ ? channel_->get_connection() : nullptr;
   has_all_documents_ |= connection != nullptr && !connection->has_unconfirmed_bytes();
-  trial_.update(context_.now, connection != nullptr, has_all_documents_);
+  trial_.update(context_.now, connection != nullptr,
+                has_all_documents_ && assembler_.get_buffered_size() == 0);
   update_permissions();
   install_certificate();
   store_state();

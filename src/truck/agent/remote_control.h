@@ -39,10 +39,12 @@ class RemoteControl final : public Task {
     return channel_ && channel_->get_connection() != nullptr ? &*channel_ : nullptr;
   }
   [[nodiscard]] std::vector<upload::DocumentReport> list_documents() const;
-  // For TruckReport::stamp. A single run without a channel has none.
-  [[nodiscard]] std::optional<upload::ReportStamp> get_base_stamp() const {
-    return channel_ ? std::optional(stamper_.get_base_stamp()) : std::nullopt;
+  // For TruckReport::stamp.
+  [[nodiscard]] const upload::ReportStamp& get_base_stamp() const {
+    return stamper_.get_base_stamp();
   }
+  // The rejection of a configuration that keeps a new state from uploading.
+  [[nodiscard]] std::optional<Error> find_conflict() const;
   // For AgentConfig::runs_once: no exchange with a server is under way.
   [[nodiscard]] bool is_idle() const;
 
@@ -59,6 +61,8 @@ class RemoteControl final : public Task {
   void handle_reservation(const upload::UploadReply& reply);
   void request_session_number();
   void repeat_updates();
+  [[nodiscard]] bool has_orders() const;
+  [[nodiscard]] bool is_suspended() const;
   void check_first_subscription();
   void update_permissions();
   // Returns true if the truck has a new name, and forgets the orders for the previous one.
@@ -88,6 +92,7 @@ class RemoteControl final : public Task {
   TimePoint activity_time_;
   bool has_all_documents_ = false;  // That the server had when this connection began.
   TimePoint start_time_ = context_.now;
+  bool has_subscribed_in_run_ = false;
   bool was_uploading_ = false;
   // The updates, one per second, at which only an upload connection has worked.
   unsigned upload_only_count_ = 0;

@@ -3,6 +3,7 @@
 #include <spdlog/spdlog.h>
 
 #include <algorithm>
+#include <span>
 
 #include "base/backoff.h"
 
@@ -62,10 +63,17 @@ Expected<> SettingsTrial::apply_stored_documents(TimePoint now, bool resumes_tri
     if (resumes_trial && !trials.empty()) {
       const Expected<> result = start_trial(now, trials);
       if (result) return {};
-      if (trials.size() == 1) reject_document(*trials.front(), result.error());
+      for (SettingsSlot* slot : trials) reject_document(*slot, result.error());
     }
   }
-  return apply_valid_documents(may_suspend).map([&] { change_time_ = now; });
+  HAUL_TRY(apply_valid_documents(may_suspend));
+  change_time_ = now;
+  // The truck's files may no longer conflict with them.
+  for (SettingsSlot* slot : list_slots(State::kRejected)) {
+    if (slot->kind != DocumentKind::kCertificate && std::ranges::count(trials, slot) == 0)
+      slot->state = State::kPending;
+  }
+  return {};
 }
 
 Expected<> SettingsTrial::apply_valid_documents(bool may_suspend) {
@@ -113,7 +121,13 @@ void SettingsTrial::add_document(const upload::TruckDocument& document) {
   const auto slot = std::ranges::find(slots_, document.id.kind, &SettingsSlot::kind);
   if (slot == slots_.end() || document.id.version == slot->latest.version) return;
   // It has arrived over a connection that was made under its predecessor.
-  if (slot->state == State::kOnTrial) confirm_trial(*slot);
+  if (slot->state == State::kOnTrial) confirm_trial();
+  // The other configurations may have failed only in combination with its predecessor.
+  for (SettingsSlot& other : std::span(slots_).subspan(1)) {
+    if (slot->kind != DocumentKind::kCertificate &&
+        (other.state == State::kRejected || other.state == State::kRolledBack))
+      other = {other.kind, other.confirmed, other.latest, State::kPending};
+  }
   *slot = {.kind = slot->kind,
            .confirmed = slot->confirmed,
            .latest = {document.id.version, std::string(to_string_view(document.content))},
@@ -135,30 +149,32 @@ void SettingsTrial::skip_superseded_certificate(
 void SettingsTrial::update(TimePoint now, bool is_connected, bool may_start) {
   detect_outage(now, is_connected);
   if (is_connected) {
-    for (SettingsSlot* slot : list_slots(State::kOnTrial)) confirm_trial(*slot);
+    confirm_trial();
   } else if (has_state(State::kOnTrial) && now - change_time_ >= kTrialTimeout) {
     roll_back(now);
   }
   if (!is_connected || !may_start) return;
-  std::vector<SettingsSlot*> slots = list_slots(State::kPending);
-  const auto is_new_configuration = [](const SettingsSlot* slot) {
-    return slot->kind != DocumentKind::kCertificate && slot->rollback_count == 0;
-  };
-  if (slots.size() >= 2 && std::ranges::all_of(slots, is_new_configuration) &&
-      start_trial(now, slots)) {
-    return;
-  }
-  for (SettingsSlot* slot : list_slots(State::kRolledBack)) {
-    if (slot->rollback_count < kMaxRollbackCount &&
-        now - change_time_ >= compute_retrial_delay(*slot))
-      slots.push_back(slot);
-  }
+  const std::vector<SettingsSlot*> slots = select_next_trial(now);
   if (slots.empty()) return;
-  SettingsSlot* next = *std::ranges::min_element(slots, {}, [](const SettingsSlot* slot) {
-    return std::pair(slot->kind != DocumentKind::kCertificate, slot->latest.version);
-  });
-  if (const Expected<> result = start_trial(now, {next}); !result)
-    reject_document(*next, result.error());
+  if (const Expected<> result = start_trial(now, slots); !result) {
+    for (SettingsSlot* slot : slots) reject_document(*slot, result.error());
+  }
+}
+
+std::vector<SettingsSlot*> SettingsTrial::select_next_trial(TimePoint now) {
+  const auto is_due = [&](const SettingsSlot& slot) {
+    return slot.state == State::kPending ||
+           (slot.state == State::kRolledBack && slot.rollback_count < kMaxRollbackCount &&
+            now - change_time_ >= compute_retrial_delay(slot));
+  };
+  if (is_due(slots_[0])) return {slots_.data()};
+  const std::span configurations = std::span(slots_).subspan(1);
+  std::vector<SettingsSlot*> slots;
+  if (std::ranges::none_of(configurations, is_due)) return slots;
+  for (SettingsSlot& slot : configurations) {
+    if (slot.state != State::kApplied) slots.push_back(&slot);
+  }
+  return slots;
 }
 
 Expected<> SettingsTrial::start_trial(TimePoint now, const std::vector<SettingsSlot*>& slots) {
@@ -186,9 +202,10 @@ Expected<> SettingsTrial::start_trial(TimePoint now, const std::vector<SettingsS
 }
 
 void SettingsTrial::roll_back(TimePoint now) {
-  const std::vector<SettingsSlot*> slots = list_slots(State::kOnTrial);
-  for (SettingsSlot* slot : slots) {
-    slot->state = slots.size() == 1 ? State::kRolledBack : State::kPending;
+  rollback_kinds_.clear();
+  for (SettingsSlot* slot : list_slots(State::kOnTrial)) {
+    slot->state = State::kRolledBack;
+    rollback_kinds_.push_back(slot->kind);
     slot->error = fmt::format("no server was reachable within {} s{}", kTrialTimeout / 1s,
                               slot->kind == DocumentKind::kCertificate
                                   ? ""
@@ -197,16 +214,16 @@ void SettingsTrial::roll_back(TimePoint now) {
     ++slot->rollback_count;
     spdlog::error("rolling back the {}: {}", describe_latest(*slot), slot->error);
   }
-  if (slots.size() == 1) rollback_kind_ = slots.front()->kind;
-  if (const Expected<> result = apply_stored_documents(now, false); !result)
+  change_time_ = now;
+  if (const Expected<> result = apply_valid_documents(/*may_suspend=*/true); !result)
     spdlog::error("cannot roll back: {}", result.error().message);
 }
 
 void SettingsTrial::detect_outage(TimePoint now, bool is_connected) {
   if (!is_connected && now - change_time_ < kTrialTimeout) return;
-  const std::optional<DocumentKind> kind = std::exchange(rollback_kind_, {});
+  const std::vector<DocumentKind> kinds = std::exchange(rollback_kinds_, {});
   for (SettingsSlot* slot : list_slots(State::kRolledBack)) {
-    if (is_connected || slot->kind != kind) continue;
+    if (is_connected || std::ranges::count(kinds, slot->kind) == 0) continue;
     --slot->rollback_count;
     ++slot->outage_count;
   }
@@ -220,17 +237,19 @@ std::vector<SettingsSlot*> SettingsTrial::list_slots(State state) {
   return slots;
 }
 
-void SettingsTrial::confirm_trial(SettingsSlot& slot) {
-  spdlog::info("applied the {}", describe_latest(slot));
-  slot.confirmed = slot.latest;
-  slot.state = State::kApplied;
-  if (slot.kind == DocumentKind::kCertificate) return;
-  // The other configuration may have failed only in combination with the previous one.
-  for (SettingsSlot& other : slots_) {
-    if (other.kind != DocumentKind::kCertificate && other.state != State::kApplied &&
-        other.state != State::kOnTrial)
-      other.state = State::kPending;
+void SettingsTrial::confirm_trial() {
+  for (SettingsSlot* slot : list_slots(State::kOnTrial)) {
+    spdlog::info("applied the {}", describe_latest(*slot));
+    slot->confirmed = slot->latest;
+    slot->state = State::kApplied;
   }
+}
+
+bool SettingsTrial::has_unresolved_configuration() const {
+  return std::ranges::any_of(std::span(slots_).subspan(1), [](const SettingsSlot& slot) {
+    return slot.state == State::kPending || slot.state == State::kRejected ||
+           (slot.state == State::kRolledBack && slot.rollback_count <= 1);
+  });
 }
 
 bool SettingsTrial::has_state(SettingsSlot::State state) const {

@@ -51,9 +51,9 @@ struct SettingsSlot {
   bool operator==(const SettingsSlot&) const = default;
 };
 
-// Tries pending configurations together, since one alone may be a combination that the
-// operator never ordered. Otherwise, and after a failure, it tries one document at a time, so that
-// a failure names its cause. Performs no I/O and reads no clock.
+// Tries, rejects and rolls back the configurations together, since one alone may be a combination
+// that the operator never ordered. A certificate has a trial of its own. Performs no I/O and reads
+// no clock.
 class SettingsTrial {
  public:
   // If it succeeds, it has closed the connection to the server. If it fails, it has changed
@@ -66,7 +66,7 @@ class SettingsTrial {
   // Applies the stored documents, without a certificate that the truck's own files have replaced.
   // Call it first, and after each change of those files. An interrupted trial continues only if
   // `resumes_trial`. A configuration that conflicts with the files is suspended if `may_suspend`;
-  // otherwise the call fails without an effect.
+  // otherwise the call fails without an effect. Rejected configurations become pending.
   Expected<> apply_stored_documents(TimePoint now, bool resumes_trial, bool may_suspend = true);
   // Forgets the documents that were addressed to the truck's previous name.
   void forget_truck_documents();
@@ -80,6 +80,8 @@ class SettingsTrial {
   [[nodiscard]] bool has_state(SettingsSlot::State state) const;
   // A confirmed configuration is not in effect.
   [[nodiscard]] bool has_suspended_document() const { return !conflicts_.empty(); }
+  // A configuration is pending or rejected, or its only rollback may have been due to an outage.
+  [[nodiscard]] bool has_unresolved_configuration() const;
   [[nodiscard]] const std::vector<SettingsSlot>& get_slots() const { return slots_; }
   [[nodiscard]] const SettingsSlot::Text& get_confirmed_certificate() const {
     return slots_[0].confirmed;
@@ -97,14 +99,16 @@ class SettingsTrial {
   void roll_back(TimePoint now);
   void detect_outage(TimePoint now, bool is_connected);
   [[nodiscard]] std::vector<SettingsSlot*> list_slots(SettingsSlot::State state);
-  void confirm_trial(SettingsSlot& slot);
+  // The certificate or the configurations, if their trial is due.
+  [[nodiscard]] std::vector<SettingsSlot*> select_next_trial(TimePoint now);
+  void confirm_trial();
 
   Applier applier_;
   std::vector<SettingsSlot> slots_;  // In the order of the fields of RemoteSettings.
   std::map<upload::DocumentKind, std::string> conflicts_;  // The error of each suspended document.
   TimePoint change_time_;                                  // When the applier last succeeded.
-  // Of the document that was rolled back, until the next connection.
-  std::optional<upload::DocumentKind> rollback_kind_;
+  // Of the documents that were rolled back, until the next connection.
+  std::vector<upload::DocumentKind> rollback_kinds_;
 };
 
 }  // namespace haul::control

@@ -176,16 +176,33 @@ TEST_F(SettingsTrialTest, PendingConfigurationsApplyTogether) {
   EXPECT_FALSE(trial_->has_state(SettingsSlot::State::kPending));
 }
 
-TEST_F(SettingsTrialTest, FailureOfAJointTrialIsLeftToItsCause) {
+TEST_F(SettingsTrialTest, FailedConfigurationsApplyTogetherOnceTheCauseIsReplaced) {
   for (const char* text : {"invalid", "isolating"}) {
     trial_.reset();
     restart_agent();
-    trial_->add_document({{DocumentKind::kTruckConfiguration, 3}, {}});
+    history_.clear();
+    trial_->add_document({{DocumentKind::kGroupConfiguration, 3}, {'g'}});
     send_document(2, text);
-    run_for(2min);
-    EXPECT_EQ(trial_->list_reports().front().state, "applied");
-    EXPECT_THAT(describe_fleet_report(), testing::MatchesRegex("2 (rejected|rolled_back), .* 0"));
+    run_for(2h);
+    for (const upload::DocumentReport& report : trial_->list_reports()) {
+      EXPECT_THAT(report.state, testing::AnyOf("rejected", "rolled_back"));
+      EXPECT_EQ(report.applied_version, 0U);
+    }
+    send_document(3, "good");
+    EXPECT_EQ(applied_,
+              (RemoteSettings{.fleet_configuration = "good", .group_configuration = "g"}));
+    EXPECT_EQ(describe_fleet_report(), "3 applied, applied 3");
+    EXPECT_EQ(std::ranges::count(history_, RemoteSettings{.group_configuration = "g"}), 0);
   }
+}
+
+TEST_F(SettingsTrialTest, RejectedConfigurationIsTriedAgainAfterAChangeOfTheLocalFile) {
+  send_document(1, "invalid");
+  EXPECT_TRUE(trial_->has_unresolved_configuration());
+  refused_text_ = "other";
+  ASSERT_TRUE(trial_->apply_stored_documents(now_, true, /*may_suspend=*/false));
+  run_for(2s);
+  EXPECT_EQ(describe_fleet_report(), "1 applied, applied 1");
 }
 
 TEST_F(SettingsTrialTest, ConflictFailsAReloadAndSuspendsAtAStart) {

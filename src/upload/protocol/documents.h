@@ -2,6 +2,7 @@
 #pragma once
 
 #include <cstdint>
+#include <map>
 #include <memory>
 #include <optional>
 #include <string>
@@ -31,8 +32,8 @@ enum class DocumentKind : std::uint8_t {
   kRequests = 4,            // RequestList. Its version is a hash, and 0 for an empty list.
   kListingOrder = 5,        // Empty. Asks for a new SpoolListing.
   kSpoolListing = 6,        // The only one from a truck: one zstd frame of a SpoolListing.
-  // TOML texts in rising precedence, between the fleet's and the truck's. Its version is a hash,
-  // and 0 without any.
+  // TOML texts in rising precedence, between the fleet's and the truck's. The server decides which
+  // version replaces another.
   kGroupConfiguration = 7,
 };
 
@@ -42,6 +43,8 @@ struct DocumentVersion {
   HAUL_FIELDS(kind, version)
   bool operator==(const DocumentVersion&) const = default;
 };
+
+using HeldVersions = std::map<DocumentKind, std::uint64_t>;
 
 // From a truck. On this connection, the server then sends every document that supersedes what the
 // truck holds, now and after each change.

@@ -29,10 +29,9 @@ bool DocumentExchange::replaces_higher_version(DocumentKind kind,
 
 void DocumentExchange::send_documents(Buffer& output) {
   if (!std::exchange(is_changed_, false) || !hooks_.list_documents) return;
-  for (TruckDocumentPtr document : hooks_.list_documents(truck_)) {
+  for (TruckDocumentPtr document : hooks_.list_documents(truck_, held_versions_)) {
     if (!accepts_stamps_ && document->translation) document = document->translation;
     const auto [kind, version] = document->id;
-    if (!accepts_stamps_ && kind == DocumentKind::kGroupConfiguration) continue;
     std::uint64_t& held_version = held_versions_[kind];
     if (version == held_version || !(supersedes_version(document->id, held_version) ||
                                      replaces_higher_version(kind, held_version)))

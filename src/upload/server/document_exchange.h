@@ -1,8 +1,6 @@
 // The documents that one subscribed session sends to its truck, and receives from it.
 #pragma once
 
-#include <map>
-
 #include "upload/server/server_config.h"
 
 namespace haul::upload {
@@ -32,7 +30,7 @@ class DocumentExchange {
   const ServerHooks& hooks_;
   std::string truck_;
   std::size_t& buffered_bytes_;
-  std::map<DocumentKind, std::uint64_t> held_versions_;
+  HeldVersions held_versions_;
   DocumentAssembler assembler_;
   ReportStamp carried_stamp_;    // The highest on this connection, in either direction.
   bool accepts_stamps_ = false;  // False for an agent of release 0.2.

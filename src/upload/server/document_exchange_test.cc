@@ -37,7 +37,7 @@ class DocumentExchangeTest : public testing::Test {
   TruckDocument requests_{{DocumentKind::kRequests, 9}, {1}};
   TruckDocument listing_{{DocumentKind::kSpoolListing, 1}, Buffer(20'000, 2)};
   std::vector<TruckDocument> accepted_documents_;
-  ServerHooks hooks_{.list_documents = [this](const std::string&) -> std::vector<TruckDocumentPtr> {
+  ServerHooks hooks_{.list_documents = [this](auto&&...) -> std::vector<TruckDocumentPtr> {
                        return {std::make_shared<TruckDocument>(configuration_),
                                std::make_shared<TruckDocument>(requests_)};
                      },
@@ -93,7 +93,7 @@ TEST(ReportStampExchangeTest, OnlyATruckThatAsksIsToldOfAHigherStampAndALowerOrd
   const auto order =
       std::make_shared<TruckDocument>(TruckDocument{{DocumentKind::kListingOrder, 5}});
   const ServerHooks hooks{
-      .list_documents = [&](const std::string&) { return std::vector<TruckDocumentPtr>{order}; },
+      .list_documents = [&](auto&&...) { return std::vector<TruckDocumentPtr>{order}; },
       .find_highest_stamp =
           [](const std::string&) {
             return ReportStamp{7, 100};

@@ -65,7 +65,8 @@ struct ServerHooks {
   std::function<void(const tls::Identity& truck, bool is_open)> handle_session_change;
   std::function<void(const std::string& truck)> handle_heartbeat;
   // The current documents for a truck. See SessionTable::send_documents().
-  std::function<std::vector<TruckDocumentPtr>(const std::string& truck)> list_documents;
+  std::function<std::vector<TruckDocumentPtr>(const std::string& truck, const HeldVersions&)>
+      list_documents;
   // False if no order can exceed a version that a truck holds.
   std::function<bool(std::uint64_t version)> is_plausible_version;
   // Returns false if the truck must send it again later.

@@ -344,7 +344,7 @@ class UnreadRepliesTest : public ServerTest {
   // The sessions then read nothing.
   void subscribe_sessions(int session_count, std::size_t document_size) {
     server_config_.max_unread_reply_bytes = 2 * kMebibyte;
-    server_hooks_.list_documents = [=](const std::string&) {
+    server_hooks_.list_documents = [=](auto&&...) {
       return std::vector{std::make_shared<const TruckDocument>(
           TruckDocument{{DocumentKind::kRequests, 1}, Buffer(document_size)})};
     };

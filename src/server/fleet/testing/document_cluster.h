@@ -15,6 +15,7 @@ class DocumentCluster : public testing::Test {
     std::optional<DocumentStore> store;
     std::optional<DocumentReplicator> replicator;
     std::optional<AccessControl> access;
+    DocumentStore::Observer handle_change = [](const Document&) {};
   };
   struct Host {
     DocumentTable disk;
@@ -89,9 +90,12 @@ class DocumentCluster : public testing::Test {
   Process& start_server(const std::string& name) {
     Host& host = hosts_[name];
     Process& process = *(host.process = std::make_shared<Process>());
-    process.store.emplace(
-        host.disk, std::bind_front(&DocumentCluster::write_buckets, this, std::ref(host)),
-        [&process](const Document& document) { process.access->handle_document_change(document); });
+    process.store.emplace(host.disk,
+                          std::bind_front(&DocumentCluster::write_buckets, this, std::ref(host)),
+                          [&process](const Document& document) {
+                            process.access->handle_document_change(document);
+                            process.handle_change(document);
+                          });
     process.replicator.emplace(
         name, *process.store, random_,
         std::bind_front(&DocumentCluster::send_request, this, std::ref(host)),

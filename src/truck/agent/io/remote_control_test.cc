@@ -21,7 +21,7 @@ class RemoteControlTest : public AgentFixture {
       report_ = report;
       max_reported_file_count_ = std::max(max_reported_file_count_, report.backlog_file_count);
     };
-    server_hooks_.list_documents = [this](const auto&) { return documents_; };
+    server_hooks_.list_documents = [this](auto&&...) { return documents_; };
     server_hooks_.accept_document = [](auto&&...) { return true; };
     kill_server(0);
     start_server(0);
@@ -308,6 +308,44 @@ TEST_F(RemoteControlTest, NewStateUploadsNothingBeforeItHasItsConfiguration) {
   start_agent();
   run_agent(69s);
   EXPECT_NE(agent_->get_status().last_error, "");
+  run_until_removed("other");
+  EXPECT_THAT(get_ingest().contents, testing::SizeIs(1));
+}
+
+TEST_F(RemoteControlTest, NewStateUploadsNothingWhileItRejectsItsConfiguration) {
+  bool has_conflict = true;
+  apply_settings_ = [&](const control::RemoteSettings& settings, bool) -> Expected<> {
+    if (!has_conflict || settings == control::RemoteSettings()) return {};
+    return make_error(ErrorCause::kInvalidArgument, "conflict");
+  };
+  documents_ = {std::make_shared<upload::TruckDocument>(
+      upload::TruckDocument{{DocumentKind::kFleetConfiguration, 1}, Buffer(100)})};
+  spool_.write_file("other", "content");
+  start_agent();
+  EXPECT_FALSE(run_agent(5min, [this] { return !spool_.has_file("other"); }));
+  EXPECT_EQ(report_.blocked_by, "configuration");
+  EXPECT_TRUE(agent_->poll_drained(now_));
+  EXPECT_THAT(agent_->report_outcome().error().message, testing::HasSubstr("conflict"));
+  has_conflict = false;
+  ASSERT_TRUE(agent_->apply_stored_settings(now_, /*is_reload=*/true));
+  run_until_removed("other");
+}
+
+TEST_F(RemoteControlTest, EachSingleRunUploadsOnlyOnceItHasItsOrders) {
+  config_.runs_once = true;
+  config_.spool.rules.rules.clear();
+  start_agent();
+  run_agent(30s);
+  apply_settings_ = [this](const control::RemoteSettings& settings, bool) -> Expected<> {
+    if (settings == control::RemoteSettings()) return {};
+    config_.spool.rules.rules = {{.pattern = "*.mp4", .is_on_request = true}};
+    agent_->set_config(now_, config_);
+    return {};
+  };
+  documents_ = {std::make_shared<upload::TruckDocument>(
+      upload::TruckDocument{{DocumentKind::kFleetConfiguration, 1}, Buffer(30'000)})};
+  for (const char* name : {"a.mp4", "other"}) spool_.write_file(name, "content");
+  start_agent();
   run_until_removed("other");
   EXPECT_THAT(get_ingest().contents, testing::SizeIs(1));
 }
