@@ -12,7 +12,7 @@ An operator's trial could not group trucks by depot, and its 5% rollout, a loop 
 | Trucks receive all groups and their labels, and select themselves | Every truck would pay for each change of any group, on a metered link |
 | **A document kind of its own, whose version is a hash** | Chosen. Widening a rollout then sends nothing to the trucks that have it |
 
-A hash orders nothing, so a server that is behind could undo a change. It therefore sends this document only once it has caught up, and while it hears from a majority.
+A hash orders nothing, so a server that is behind could undo a change. [configuration_order.md](configuration_order.md) has what prevents that.
 
 Each label is its own document: with one per truck, two operators who set different keys would both succeed, and one change would be lost.
 
@@ -22,7 +22,7 @@ replacing it, since a rollout to the whole fleet could not replace the fleet's d
 ## Stopping
 
 A truck that enters a tunnel during its trial also rolls back, so one failure must not stop 6,000 trucks. But successes arrive within seconds and a rollback only after 30 s, so
-a share of the finished trials, a tenth, stops a bad configuration at its first report and tolerates tunnels under a good one. Each server counts the reports that it has, which
+a share of the finished trials, a tenth, stops a bad configuration at its first report and tolerates tunnels under a good one. The trucks that are online count as well, since a rejection precedes every success. Each server counts the reports that it has, which
 needs no messages, and with many servers errs towards stopping. The stop is written with the lowest possible version, so it never replaces the operator's next order.
 
 A stopped rollout is withdrawn from all its trucks. Leaving it on those that had applied it would need a record of them.
