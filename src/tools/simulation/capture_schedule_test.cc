@@ -410,7 +410,6 @@ TEST_F(SlowRemovalTest, RetainedLogStaysBehindItsSuccessorAfterAKill) {
   EXPECT_EQ(count_rotated_log_completions(), kRotationCount);
 }
 
-// An expected failure: journal/bugs/retained_log_becomes_latest_after_kill.md.
 TEST_F(SlowRemovalTest, RetainedLogIsSavedOnceAfterAKillBeforeItsCaptureIsErased) {
   const auto has_failed_removal = [this] {
     return get_agent().describe_state().find("stays") != std::string::npos;
@@ -418,8 +417,7 @@ TEST_F(SlowRemovalTest, RetainedLogIsSavedOnceAfterAKillBeforeItsCaptureIsErased
   run_rotations([&](const SpoolInode&) {
     return cluster_.run_until(2min, has_failed_removal) && cluster_.run_for(50ms);
   });
-  const std::size_t completion_count = count_rotated_log_completions();
-  EXPECT_NONFATAL_FAILURE(EXPECT_EQ(completion_count, kRotationCount), "completion_count");
+  EXPECT_EQ(count_rotated_log_completions(), kRotationCount);
 }
 
 class FatSpoolTest : public ClusterFixture, public testing::WithParamInterface<double> {

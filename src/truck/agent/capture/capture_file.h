@@ -53,6 +53,7 @@ struct CaptureHeader {
   std::uint64_t overwritten_id = 0;
   // The unread copies up to this modification time already have generations.
   std::int64_t covered_copy_time_ns = 0;
+  std::uint64_t volume_id = 0;  // Of the source; 0 if unknown.
 
   // The name that selects its rule.
   [[nodiscard]] std::string get_log_name() const;
@@ -62,7 +63,7 @@ struct CaptureHeader {
               uncaptured_state, written_back_size, is_updated, is_source_short, is_complete,
               has_ended, gap_cause, is_gap_saved, has_unknown_order, lost_size, follows_overwrite,
               has_overwritten_bytes, has_outside_copy, patch_count, overwritten_id,
-              covered_copy_time_ns)
+              covered_copy_time_ns, volume_id)
   bool operator==(const CaptureHeader&) const = default;
 };
 
@@ -101,12 +102,13 @@ class CaptureFile {
   static Expected<std::shared_ptr<CaptureFile>> create_file(
       const std::shared_ptr<SpoolFileSystem>& spool, CaptureFileSystem& captures,
       const CaptureHeader& header, const std::string& boot_id);
-  // After another boot, it keeps only the synced bytes and those of `writes`: the appends by
-  // offset, then the patches by number. Returns null if no header is intact, or after
-  // erase_content().
+  // After another boot, or if the volume `was_absent`, it keeps only the synced bytes and those of
+  // `writes`: the appends by offset, then the patches by number. Returns null if no header is
+  // intact, or after erase_content().
   static Expected<std::shared_ptr<CaptureFile>> load_file(std::shared_ptr<WritableFile> file,
                                                           const std::vector<CaptureWrite>& writes,
-                                                          const std::string& boot_id);
+                                                          const std::string& boot_id,
+                                                          bool was_absent = false);
 
   Expected<> read_bytes(std::uint64_t offset, MutableBytes output);
   Expected<> write_bytes(std::uint64_t offset, Bytes bytes);

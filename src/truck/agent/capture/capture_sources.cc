@@ -173,6 +173,18 @@ void CaptureTable::release_source(Generation& generation, bool is_superseded) {
   }
 }
 
+// The capture is on the spool's own volume, so no earlier volume of that directory has the source.
+bool CaptureTable::awaits_volume(const Generation& generation) const {
+  const CaptureHeader& header = generation.get_header();
+  if (!generation.awaits_source() || !header.source_stat) return false;
+  return std::ranges::any_of(context_.store.get_state().truck.volumes, [&](const Volume& volume) {
+    if (!volume.absence_start_ms || !header.path.starts_with(volume.directory)) return false;
+    return volume.directory.empty()
+               ? volume.identity.id == volume_id_
+               : header.volume_id == 0 || volume.identity.id == header.volume_id;
+  });
+}
+
 bool CaptureTable::may_end_generation(const Generation& generation) {
   const CaptureHeader& header = generation.get_header();
   if (!has_scanned_spool() || is_stopping_) return false;
@@ -181,7 +193,7 @@ bool CaptureTable::may_end_generation(const Generation& generation) {
       std::max(generation.modification_time, first_scan_end_time_) + kCopyTimeout;
   return (context_.now >= generation.modification_time + kCopyTimeout ||
           generation.read_time == TimePoint{}) &&
-         !(header.source_stat && context_.volumes.may_be_on_absent_volume(header.path)) &&
+         !awaits_volume(generation) &&
          std::ranges::none_of(candidates_, [&](const SourceCandidate& candidate) {
            return is_last_source(header, candidate.path, candidate.stat) ||
                   (candidate.observation_time <= copy_deadline && may_be_copy(header, candidate));

@@ -110,7 +110,9 @@ void CaptureTable::start_generation(const SourceCandidate& candidate, std::uint6
                   .is_updated = candidate.follows_overwrite,
                   .has_unknown_order =
                       candidate.is_superseded || candidate.path != candidate.log_name,
-                  .follows_overwrite = candidate.follows_overwrite},
+                  .follows_overwrite = candidate.follows_overwrite,
+                  .volume_id =
+                      candidate.is_recovered ? 0 : context_.volumes.find_volume_id(candidate.path)},
        .source = candidate.file,
        .version = {candidate.stat},
        .is_in_spool = true});
@@ -419,8 +421,7 @@ bool CaptureTable::is_settled() const {
          (!generations_.empty() || cleanup_time_ > context_.now) &&
          std::ranges::none_of(generations_, [this](const Generation& generation) {
            return generation.is_removed ||
-                  (generation.awaits_source() &&
-                   !context_.volumes.may_be_on_absent_volume(generation.get_header().path));
+                  (generation.awaits_source() && !awaits_volume(generation));
          });
 }
 

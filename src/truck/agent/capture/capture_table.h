@@ -50,6 +50,8 @@ class CaptureTable final : public Task {
   void handle_renames(const std::vector<std::string>& old_paths, bool has_lost_events);
   void handle_scan_end();
 
+  // The generation has no source, which may return with an absent volume.
+  [[nodiscard]] bool awaits_volume(const Generation& generation) const;
   // The generation's change handler runs after a poll that starts after this call.
   void request_poll(Generation& generation);
   // Reads all of each log again, since a write through a mapping may leave no other trace.

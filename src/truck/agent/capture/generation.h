@@ -37,6 +37,7 @@ struct Generation {
   // Of the files at its name, itself included, until a later generation has opened its source.
   std::uint64_t rename_count = 0;
   bool counts_renames = true;
+  std::optional<bool> has_bytes_at_name;  // Its source is the log, and not empty. Set by each read.
   Generation* parent = nullptr;
   Generation* gap_record = nullptr;
 

@@ -451,6 +451,7 @@ Expected<> LogReader::attach_source(const Comparison& comparison, const std::str
   if (header_.gap_cause == GapCause::kNone && (is_short || !is_original))
     header_.gap_cause = get_interruption_cause();
   header_.is_source_short = is_short;
+  if (!is_original) header_.volume_id = 0;
   header_.source_stat = make_persistent_stat(state_.version.stat, source_.file->get_traits());
   header_.path = path;
   state_.source = source_.file;

@@ -45,7 +45,7 @@ struct AgentConfig {
       recover_logs;
   CopyFinder find_copies;  // May be null.
   // Blocks. Deletes `source`, whose bytes are all saved or durably captured, if it is a backup in
-  // the state directory. May be null.
+  // the state directory, or a log below the spool's mount. May be null.
   std::function<void(SpoolFile& source)> remove_redundant_backup;
   // For --once: a failed file is not tried again, and only an on_request rule causes a control
   // connection.

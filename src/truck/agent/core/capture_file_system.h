@@ -4,6 +4,7 @@
 
 #include <functional>
 #include <memory>
+#include <optional>
 #include <set>
 #include <string>
 #include <string_view>
@@ -47,11 +48,18 @@ class CaptureFileSystem {
   virtual std::shared_ptr<LogWatch> watch_log(const std::shared_ptr<SpoolFile>& log) = 0;
 };
 
+// The files near the spool. The queries of one job share it, so that only the first lists them.
+using CopyListing = std::optional<std::vector<std::string>>;
+
 struct CopyQuery {
   std::string log_name;
   std::int64_t min_modification_time_ns = 0;
   std::uint64_t max_decompressed_size = 0;
-  std::set<std::string> log_names;  // Of all generations.
+  std::set<std::string> log_names;       // Of all generations.
+  std::shared_ptr<CopyListing> listing;  // May be null.
+  // Outside a configured directory, "engine.log.1" is a copy of "engine.log", but not
+  // "engine_1.log".
+  bool needs_whole_name = false;
 };
 
 struct OutsideCopy {

@@ -184,16 +184,18 @@ std::vector<OpenLog> LogRecovery::recover_logs(std::vector<LogLocation> location
     if (!record.is_truncated && record.stat.birth_time_ns != 0)
       locations.push_back({record.name, record.path, record.moved_path, record.stat, false});
   }
-  std::vector<OpenLog> logs;
+  std::vector<OpenLog> logs = covered_spool ? covered_spool->take_logs() : std::vector<OpenLog>{};
   const auto close_counter = std::make_shared<WriteCloseCounter>();
   for (auto& [descriptor, log] : store->take_inherited_logs()) {
     log.file = make_posix_spool_file(std::move(descriptor), log.path, close_counter,
                                      search.close_descriptor);
+    logs.push_back(log);
+  }
+  for (const OpenLog& log : logs) {
     const FileStat stat = log.file->read_stat().value_or(FileStat{});
     std::erase_if(locations, [&](const LogLocation& location) {
       return location.stat.inode == stat.inode && location.stat.birth_time_ns == stat.birth_time_ns;
     });
-    logs.push_back(log);
   }
   std::ranges::copy(reopen_logs(search, locations), std::back_inserter(logs));
   convert_unsent_bytes(*this, records);
@@ -236,6 +238,7 @@ bool LogRecovery::visit_waiting_backups(const std::string& log_name,
 }
 
 void LogRecovery::remove_redundant_backup(SpoolFile& source) const {
+  if (covered_spool) covered_spool->remove_saved_log(source);
   const std::string path = find_backup_path(state_directory, source);
   if (path.empty()) return;
   const auto backups = make_unwatched_spool(state_directory / kBackupDirectory);

@@ -5,6 +5,7 @@
 #include <atomic>
 
 #include "truck/agent/core/capture_file_system.h"
+#include "truck/agent/io/covered_spool.h"
 #include "truck/agent/io/descriptor_store.h"
 #include "truck/agent/io/moved_logs.h"
 
@@ -17,6 +18,7 @@ struct LogRecovery {
   std::shared_ptr<DescriptorStore> store;
   // Of the backups in the state directory that the spool had no space for.
   std::shared_ptr<std::atomic<std::size_t>> waiting_backup_count;
+  std::shared_ptr<CoveredSpool> covered_spool;  // May be null.
 
   // See AgentConfig::recover_logs.
   [[nodiscard]] std::vector<OpenLog> recover_logs(std::vector<LogLocation> locations,

@@ -50,6 +50,13 @@ class RemountWatch::Directories {
     return detect_state_remount() || are_different(spool_, open_path(spool_path_));
   }
 
+  // Blocks. An unmounted or renamed directory has another path.
+  FileDescriptor take_covered_spool() {
+    const FileDescriptor current = open_path(spool_path_);
+    if (!are_different(spool_, current) || read_path(spool_) != read_path(current)) return {};
+    return std::move(spool_);
+  }
+
  private:
   // After an unmount the agent keeps its state, until a directory with another one appears.
   bool detect_state_remount() {
@@ -83,6 +90,11 @@ RemountWatch::RemountWatch(runtime::EventLoop& loop, Executor& executor,
                            has_remount_ = has_remount;
                          });
       })) {}
+
+FileDescriptor RemountWatch::take_covered_spool() {
+  HAUL_CHECK(has_remount_);
+  return directories_->take_covered_spool();
+}
 
 bool wait_for_state_mount(const std::filesystem::path& state_directory) {
   const auto is_mounted = [&] { return !has_marker(open_path(state_directory)); };

@@ -20,6 +20,9 @@ class RemountWatch {
                const std::filesystem::path& state_directory);
 
   [[nodiscard]] bool has_remount() const { return has_remount_; }
+  // Blocks. The former spool directory if a mount has covered it, and otherwise invalid.
+  // Precondition: has_remount().
+  [[nodiscard]] FileDescriptor take_covered_spool();
 
  private:
   class Directories;

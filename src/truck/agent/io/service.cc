@@ -19,6 +19,7 @@
 #include "truck/agent/io/elastic_executor.h"
 #include "truck/agent/io/link_meter.h"
 #include "truck/agent/io/log_recovery.h"
+#include "truck/agent/io/mount_watch.h"
 #include "truck/agent/io/outside_copies.h"
 #include "truck/agent/io/posix_captures.h"
 #include "truck/agent/io/posix_spool.h"
@@ -59,12 +60,14 @@ Duration read_suspended_time() {
 class Service {
  public:
   Service(const SettingsSource& source, const Launch& launch, bool runs_once,
-          std::shared_ptr<DescriptorStore> descriptor_store)
+          std::shared_ptr<DescriptorStore> descriptor_store,
+          std::shared_ptr<CoveredSpool> covered_spool)
       : source_(source),
         configuration_(launch.configuration),
         failure_(launch.failure),
         runs_once_(runs_once),
         descriptor_store_(std::move(descriptor_store)),
+        covered_spool_(std::move(covered_spool)),
         captures_(make_posix_captures(configuration_.settings.startup.spool_directory,
                                       executor_.make_descriptor_closer())) {}
 
@@ -96,6 +99,8 @@ class Service {
     host_->set_servers(agent_->list_servers());
     HAUL_TRY(agent_->apply_stored_settings(runtime::read_clock(), /*is_reload=*/false));
     add_registrations();
+    mount_watch_.emplace(loop_, settings.startup.spool_directory,
+                         [this] { agent_->request_scan(); });
     spdlog::info("truck {:?} watches {:?}, first server {}{}",
                  configuration_.credentials->get_identity().name,
                  settings.startup.spool_directory.string(), settings.servers.front(),
@@ -140,6 +145,14 @@ class Service {
   }
   [[nodiscard]] Handover make_handover() const { return agent_->make_handover(); }
 
+  // Call it after stop(). Null unless a mount has covered the spool.
+  std::shared_ptr<CoveredSpool> take_covered_spool() {
+    FileDescriptor directory =
+        has_remount() ? remount_watch_->take_covered_spool() : FileDescriptor();
+    if (!directory.is_valid()) return nullptr;
+    return std::make_shared<CoveredSpool>(std::move(directory), agent_->list_open_logs());
+  }
+
   // Call it after stop(), unless another service takes the logs. It destroys the agent, whose
   // mappings would keep the blocks of a deleted log.
   void preserve_logs() {
@@ -147,6 +160,7 @@ class Service {
       recovery.preserve_logs(logs);
     };
     registrations_.clear();
+    mount_watch_.reset();
     control_timer_.reset();
     control_.reset();
     throttle_.reset();
@@ -188,7 +202,8 @@ class Service {
              settings.saved_directory},
             settings.startup.state_directory,
             descriptor_store_,
-            waiting_backup_count_};
+            waiting_backup_count_,
+            covered_spool_};
   }
 
   void add_registrations() {
@@ -405,6 +420,7 @@ class Service {
   std::optional<Configuration> next_configuration_;
   bool runs_once_;
   std::shared_ptr<DescriptorStore> descriptor_store_;
+  std::shared_ptr<CoveredSpool> covered_spool_;
   std::shared_ptr<std::atomic<std::size_t>> waiting_backup_count_ =
       std::make_shared<std::atomic<std::size_t>>();
   bool is_restoring_backups_ = false;
@@ -423,6 +439,7 @@ class Service {
   std::unique_ptr<ControlServer> control_;
   std::unique_ptr<Agent> agent_;
   std::optional<LinkMeter> link_meter_;
+  std::optional<MountWatch> mount_watch_;
   upload::TurnInterval turn_interval_;
   std::optional<runtime::TurnThrottle> throttle_;
   runtime::EventLoop::Registration control_timer_;
@@ -430,9 +447,11 @@ class Service {
   std::vector<runtime::EventLoop::Registration> registrations_;
 };
 
-// Returns true if it has stopped for another file system at spool_dir or state_dir.
+// Returns true if it has stopped for another file system at spool_dir or state_dir. `covered_spool`
+// passes from one call to the next.
 Expected<bool> run_until_remount(const SettingsSource& source, bool exits_when_drained,
-                                 const std::shared_ptr<DescriptorStore>& descriptor_store) {
+                                 const std::shared_ptr<DescriptorStore>& descriptor_store,
+                                 std::shared_ptr<CoveredSpool>& covered_spool) {
   Expected<Configuration> configuration = load_configuration(source);
   HAUL_TRY(configuration);
   config::apply_log_config(configuration->settings.log);
@@ -441,11 +460,12 @@ Expected<bool> run_until_remount(const SettingsSource& source, bool exits_when_d
   const auto spool_lock =
       lock_directory(configuration->settings.startup.spool_directory, "spool", "agent");
   HAUL_TRY(spool_lock);
+  if (covered_spool) covered_spool->move_captures(configuration->settings.startup.spool_directory);
 
   Handover handover;
   for (Launch launch{std::move(*configuration)};;) {
     config::apply_log_config(launch.configuration.settings.log);
-    Service service(source, launch, exits_when_drained, descriptor_store);
+    Service service(source, launch, exits_when_drained, descriptor_store, covered_spool);
     if (Expected<> result = service.start(handover); !result) {
       if (!launch.previous) return make_unexpected(result.error());
       launch = {*launch.previous,
@@ -460,6 +480,7 @@ Expected<bool> run_until_remount(const SettingsSource& source, bool exits_when_d
     const Expected<std::optional<Launch>> next_launch = service.prepare_restart();
     HAUL_TRY(next_launch);
     if (!*next_launch) {
+      covered_spool = service.take_covered_spool();
       service.preserve_logs();
       if (!service.has_remount()) return result.map([] { return false; });
       if (service.stop_jobs()) return true;
@@ -480,9 +501,9 @@ Expected<> run_service(const SettingsSource& source, bool exits_when_drained) {
   // Each worker thread would otherwise keep the free memory of an arena of its own.
   ::mallopt(M_ARENA_MAX, 2);
   const auto descriptor_store = std::make_shared<DescriptorStore>();
-  while (true) {
+  for (std::shared_ptr<CoveredSpool> covered_spool;;) {
     const Expected<bool> has_remount =
-        run_until_remount(source, exits_when_drained, descriptor_store);
+        run_until_remount(source, exits_when_drained, descriptor_store, covered_spool);
     if (has_remount != true) return has_remount.map([](bool) {});
     spdlog::info("starting again, since spool_dir or state_dir is on another file system");
   }

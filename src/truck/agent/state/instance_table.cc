@@ -202,6 +202,18 @@ std::optional<std::uint64_t> InstanceTable::find_record_at(const std::string& pa
   return std::nullopt;
 }
 
+std::optional<std::uint64_t> InstanceTable::find_record_of_capture(const std::string& name,
+                                                                   std::uint64_t capture_id) const {
+  const auto numbers = numbers_by_name_.find(name);
+  if (numbers == numbers_by_name_.end()) return std::nullopt;
+  const auto number = std::ranges::find_if(numbers->second, [&](std::uint64_t other) {
+    const FileRecord& record = get_record(other);
+    return record.capture_id == capture_id && record.is_complete && record.is_superseded &&
+           !is_claimed(other);
+  });
+  return number == numbers->second.end() ? std::nullopt : std::optional(*number);
+}
+
 std::optional<std::uint64_t> InstanceTable::find_record_of_backup(const std::string& path) const {
   if (!has_backup_suffix(path)) return std::nullopt;
   for (const std::uint64_t number : followed_numbers_) {

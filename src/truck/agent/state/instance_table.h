@@ -59,6 +59,9 @@ class InstanceTable {
   [[nodiscard]] std::vector<std::uint64_t> list_unclaimed_predecessors(std::uint64_t number) const;
   // The unclaimed record with that path, whatever its file.
   [[nodiscard]] std::optional<std::uint64_t> find_record_at(const std::string& path) const;
+  // The unclaimed record of the saved log `name` that has FileRecord::capture_id.
+  [[nodiscard]] std::optional<std::uint64_t> find_record_of_capture(const std::string& name,
+                                                                    std::uint64_t capture_id) const;
   // The unclaimed record of the log whose complete backup release 0.2 has left at `path`.
   [[nodiscard]] std::optional<std::uint64_t> find_record_of_backup(const std::string& path) const;
 

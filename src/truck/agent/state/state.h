@@ -46,11 +46,13 @@ struct FileRecord {
   // Instead of `hashed_state`, the capture at `path` has every byte that may have been sent, while
   // it has the change time of `stat`.
   bool relies_on_capture = false;
+  // Of a saved log that stays in the spool: its former capture, which may outlast a failed removal.
+  std::uint64_t capture_id = 0;
 
   HAUL_FIELDS(number, name, path, upload_id, ordinal, stat, is_stat_proof, hashed_state,
               resume_state, seal, is_complete, is_followed, former_head, is_truncated,
               is_superseded, highest_name_ordinal, unused[0], unused[1], unused[2], unused[3],
-              moved_path, former_nonzero_end_offset, relies_on_capture)
+              moved_path, former_nonzero_end_offset, relies_on_capture, capture_id)
   bool operator==(const FileRecord&) const = default;
 };
 
@@ -72,13 +74,24 @@ struct FirstObservation {
   bool operator==(const FirstObservation&) const = default;
 };
 
+// What the agent knows of the rotated copies of one followed log outside the spool.
+struct CopyCoverage {
+  std::string log_name;
+  std::int64_t covered_time_ns = 0;  // No unread copy has a modification time up to this one.
+  // The log has been absent or empty since then, so no captured byte would show a rotation.
+  bool may_miss_copies = false;
+
+  HAUL_FIELDS(log_name, covered_time_ns, may_miss_copies)
+  bool operator==(const CopyCoverage&) const = default;
+};
+
 // See VolumeTable.
 struct Volume {
   std::string directory;
   VolumeIdentity identity;
   bool has_had_file = false;
   std::optional<std::int64_t> absence_start_ms;  // In run time; empty while it is present.
-  std::vector<std::uint64_t> record_numbers;     // Of its files, while it is absent.
+  std::vector<std::uint64_t> record_numbers;     // Of its files, while it is absent. Ascending.
 
   HAUL_FIELDS(directory, identity, has_had_file, absence_start_ms, record_numbers)
   bool operator==(const Volume&) const = default;
@@ -144,6 +157,7 @@ struct AgentState {
   DocumentState documents;
   control::RequestState requests;
   std::map<std::string, control::Submission> submissions;  // By path.
+  std::map<std::string, CopyCoverage> copy_coverages;      // By the name of the log.
 
   bool operator==(const AgentState&) const = default;
 };
@@ -159,9 +173,12 @@ struct StateUpdate {
   std::optional<control::RequestState> requests;
   std::vector<control::Submission> submissions;
   std::vector<std::string> erased_submissions;
+  std::vector<CopyCoverage> copy_coverages;
+  std::vector<std::string> erased_copy_coverages;
 
   HAUL_FIELDS(truck, records, erased_records, first_observations, erased_first_observations,
-              documents, requests, submissions, erased_submissions)
+              documents, requests, submissions, erased_submissions, copy_coverages,
+              erased_copy_coverages)
 };
 
 }  // namespace haul::agent

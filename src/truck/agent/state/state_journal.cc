@@ -81,6 +81,9 @@ void apply_update(AgentState& state, const StateUpdate& update) {
   for (const control::Submission& submission : update.submissions)
     state.submissions[submission.path] = submission;
   for (const std::string& path : update.erased_submissions) state.submissions.erase(path);
+  for (const CopyCoverage& coverage : update.copy_coverages)
+    state.copy_coverages[coverage.log_name] = coverage;
+  for (const std::string& name : update.erased_copy_coverages) state.copy_coverages.erase(name);
   for (const FirstObservation& observation : update.first_observations) {
     state.first_observations[observation.path] = observation;
   }

@@ -62,6 +62,18 @@ void StateStore::erase_submission(const std::string& path) {
   state_.submissions.erase(path);
 }
 
+void StateStore::put_copy_coverage(const CopyCoverage& coverage) {
+  if (std::exchange(state_.copy_coverages[coverage.log_name], coverage) == coverage) return;
+  has_changes_ = true;
+  changed_copy_coverages_.insert(coverage.log_name);
+}
+
+void StateStore::erase_copy_coverage(const std::string& log_name) {
+  has_changes_ = true;
+  changed_copy_coverages_.insert(log_name);
+  state_.copy_coverages.erase(log_name);
+}
+
 void StateStore::set_documents(DocumentState documents) {
   if (state_.documents == documents) return;
   state_.documents = std::move(documents);
@@ -110,6 +122,7 @@ StateUpdate StateStore::take_update(bool is_snapshot) {
     for (const auto& [number, record] : state_.records) changed_records_.insert(number);
     for (const auto& [path, entry] : state_.first_observations) changed_observations_.insert(path);
     for (const auto& [path, entry] : state_.submissions) changed_submissions_.insert(path);
+    for (const auto& [name, entry] : state_.copy_coverages) changed_copy_coverages_.insert(name);
   }
   StateUpdate update{.truck = state_.truck};
   if (std::exchange(have_documents_changed_, false) || is_snapshot)
@@ -123,20 +136,18 @@ StateUpdate StateStore::take_update(bool is_snapshot) {
       update.erased_records.push_back(number);
     }
   }
-  for (const std::string& path : std::exchange(changed_observations_, {})) {
-    if (state_.first_observations.contains(path)) {
-      update.first_observations.push_back(state_.first_observations.at(path));
-    } else {
-      update.erased_first_observations.push_back(path);
-    }
-  }
-  for (const std::string& path : std::exchange(changed_submissions_, {})) {
-    if (state_.submissions.contains(path)) {
-      update.submissions.push_back(state_.submissions.at(path));
-    } else {
-      update.erased_submissions.push_back(path);
-    }
-  }
+  const auto take_changes = [](std::set<std::string>& changed_keys, const auto& entries,
+                               auto& changed_entries, std::vector<std::string>& erased_keys) {
+    for (const std::string& key : std::exchange(changed_keys, {}))
+      entries.contains(key) ? changed_entries.push_back(entries.at(key))
+                            : erased_keys.push_back(key);
+  };
+  take_changes(changed_observations_, state_.first_observations, update.first_observations,
+               update.erased_first_observations);
+  take_changes(changed_submissions_, state_.submissions, update.submissions,
+               update.erased_submissions);
+  take_changes(changed_copy_coverages_, state_.copy_coverages, update.copy_coverages,
+               update.erased_copy_coverages);
   has_changes_ = false;
   return update;
 }

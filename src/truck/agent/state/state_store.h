@@ -35,6 +35,8 @@ class StateStore final : public Task {
   void erase_first_observation(const std::string& path);
   void put_submission(const control::Submission& submission);
   void erase_submission(const std::string& path);
+  void put_copy_coverage(const CopyCoverage& coverage);
+  void erase_copy_coverage(const std::string& log_name);
   void set_documents(DocumentState documents);
   void set_requests(const control::RequestState& requests);
   // A volatile record exists only in memory, so no later run can use its id.
@@ -66,6 +68,7 @@ class StateStore final : public Task {
   std::set<std::uint64_t> changed_records_;
   std::set<std::string> changed_observations_;
   std::set<std::string> changed_submissions_;
+  std::set<std::string> changed_copy_coverages_;
   bool have_documents_changed_ = false;
   bool have_requests_changed_ = false;
   bool has_changes_ = true;

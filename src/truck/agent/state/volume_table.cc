@@ -85,16 +85,22 @@ void VolumeTable::handle_file(const std::string& path) {
 void VolumeTable::hold_records() {
   for (const Volume& volume : get_volumes()) {
     if (!is_absent(volume)) continue;
-    for (const std::uint64_t number : volume.record_numbers) {
+    // Those of its records that no record of another volume follows under their name.
+    std::set<std::uint64_t> latest_numbers;
+    for (auto entry = volume.record_numbers.rbegin(); entry != volume.record_numbers.rend();
+         ++entry) {
+      const std::uint64_t number = *entry;
       if (!store_.get_state().records.contains(number)) continue;
       if (!instances_.is_claimed(number)) {
         instances_.claim_record(number, [] {});
         held_numbers_.insert(number);
       }
-      // A file of that name on another volume must not wait for it.
-      if (held_numbers_.contains(number) && !instances_.get_record(number).is_superseded &&
-          instances_.find_successor(number))
-        instances_.mark_superseded(number);
+      const std::optional<std::uint64_t> successor = instances_.find_successor(number);
+      if (!successor || latest_numbers.contains(*successor)) {
+        latest_numbers.insert(number);
+      } else if (held_numbers_.contains(number) && !instances_.get_record(number).is_superseded) {
+        instances_.mark_superseded(number);  // The file on the other volume must not wait for it.
+      }
     }
   }
 }
@@ -144,6 +150,12 @@ std::vector<control::UnreadDirectory> VolumeTable::list_unread_directories() con
 
 std::optional<Error> VolumeTable::find_mount_error(bool needs_record) const {
   for (const Volume& volume : get_volumes()) {
+    if (const FileRecord* record = find_covered_record(volume)) {
+      return Error{ErrorCause::kUnavailable,
+                   fmt::format("a mount at the spool directory covers unsaved files, such as {:?}; "
+                               "unmount it until they are saved",
+                               record->path)};
+    }
     if (!is_absent(volume) || !volume.has_had_file || !is_unmounted(volume) ||
         (needs_record && volume.record_numbers.empty()))
       continue;
@@ -182,6 +194,21 @@ bool VolumeTable::is_unmounted(const Volume& volume) const {
                             volume.identity.file_system_id == present->identity.file_system_id;
   return !present->identity.is_mount_point &&
          (volume.identity.is_mount_point || (!present->has_had_file && !is_recreated));
+}
+
+// The agent carries the followed logs over to the covering volume.
+const FileRecord* VolumeTable::find_covered_record(const Volume& volume) const {
+  const Volume* present = find_volume(volume.directory);
+  if (!is_absent(volume) || volume.identity.is_mount_point || present == nullptr ||
+      present->directory != volume.directory || !present->identity.is_mount_point)
+    return nullptr;
+  const std::map<std::uint64_t, FileRecord>& records = store_.get_state().records;
+  for (const std::uint64_t number : volume.record_numbers) {
+    const auto entry = records.find(number);
+    if (entry != records.end() && !entry->second.is_followed && !entry->second.is_complete)
+      return &entry->second;
+  }
+  return nullptr;
 }
 
 void VolumeTable::mark_absent(const Volume& volume) {

@@ -43,6 +43,7 @@ class VolumeTable {
   // One for each absent volume.
   [[nodiscard]] std::vector<control::UnreadDirectory> list_unread_directories() const;
   // Names an absent volume that no other has replaced; with `needs_record`, one with an upload.
+  // Also names the unsaved files that a mount covers.
   [[nodiscard]] std::optional<Error> find_mount_error(bool needs_record) const;
 
  private:
@@ -55,6 +56,8 @@ class VolumeTable {
   // The reading must be of this run.
   [[nodiscard]] bool is_absent(const Volume& volume) const;
   [[nodiscard]] bool is_unmounted(const Volume& volume) const;
+  // Of an unsaved file on a mount point that a volume now covers. May be null.
+  [[nodiscard]] const FileRecord* find_covered_record(const Volume& volume) const;
   void mark_absent(const Volume& volume);
   void mark_present(const Volume& volume);
   void release_records(const Volume& volume);

@@ -42,6 +42,10 @@ LogTransfer::LogTransfer(SpoolContext& context, TransferObserver& observer, Capt
 std::optional<std::uint64_t> LogTransfer::find_stored_record() const {
   InstanceTable& instances = context_.instances;
   const CaptureHeader& header = generation_->get_header();
+  if (const auto number = generation_->state.capture
+                              ? instances.find_record_of_capture(header.name, header.id)
+                              : std::nullopt)
+    return number;
   if (const auto number = instances.find_record_at(make_capture_path(header.id))) {
     if (header.has_unknown_order || instances.get_record(*number).is_superseded) return number;
     // The state may have missed the record of an earlier generation.
@@ -258,7 +262,9 @@ void LogTransfer::handle_removal(const Expected<bool>& result) {
 
 // No observation leads to a log outside the spool, so it takes another name.
 void LogTransfer::replace_superseded_record() {
-  if (generation_->awaits_source() || generation_->is_opening) return;
+  if ((generation_->awaits_source() && !captures_.awaits_volume(*generation_)) ||
+      generation_->is_opening)
+    return;
   const CaptureHeader& header = generation_->get_header();
   const std::uint64_t number = get_record().number;
   std::string name = header.name;
@@ -284,6 +290,7 @@ void LogTransfer::retain_file(const Error& error) {
   FileRecord& record = context_.store.edit_record(get_record().number);
   record.stat = make_persistent_stat(state.version.stat, state.source->get_traits());
   record.relies_on_capture = false;
+  record.capture_id = state.header.id;
   end_generation({FileState::kRetained, time}, /*keeps_record=*/true);
 }
 
