@@ -9,7 +9,7 @@ build_packages=(
   libexpected-dev libfmt-dev libgmock-dev libgtest-dev libisal-dev libmnl-dev libprotozero-dev
   libpugixml-dev libspdlog-dev libssl-dev libtomlplusplus-dev libzstd-dev nlohmann-json3-dev
   rapidjson-dev libmimalloc2.0
-  liblzma-dev prometheus-cpp-dev zlib1g-dev
+  libbz2-dev liblzma-dev prometheus-cpp-dev zlib1g-dev
 )
 if [ "$(uname -m)" = x86_64 ]; then build_packages+=(libipsec-mb-dev); fi
 demo_packages=("${build_packages[@]}" python3)
@@ -17,7 +17,7 @@ test_packages=(
   "${demo_packages[@]}" curl etcd-client etcd-server ethtool iproute2 libfaketime nftables openssl
   procps prometheus python3-boto3 python3-jsonschema python3-pytest python3-pytest-xdist
   python3-yaml e2fsprogs logrotate strace tayga tcpdump time tshark chromium chromium-driver
-  python3-selenium python3-redis redis-server exfatprogs exfat-fuse xz-utils zstd
+  python3-selenium python3-redis redis-server exfatprogs exfat-fuse bzip2 xz-utils zstd
 )
 develop_packages=(
   "${test_packages[@]}" clang-16 clang-format-16 clang-tidy-16 flake8 git libclang-rt-16-dev mypy

@@ -57,6 +57,7 @@ struct CaptureHeader {
 
   // The name that selects its rule.
   [[nodiscard]] std::string get_log_name() const;
+  [[nodiscard]] bool may_lack_bytes() const { return !is_complete || captured_size < stat.size; }
 
   HAUL_FIELDS(id, number, name, path, moved_path, stat, source_stat, creation_time_ns,
               first_modification_time_ns, start_offset, prefix_state, captured_size,

@@ -13,6 +13,8 @@ constexpr Duration kCopyTimeout = 3s;
 constexpr Duration kOpenCopyTimeout = 1min;
 constexpr std::size_t kMaxCandidateCount = 1024;
 constexpr std::size_t kMaxRetainedLogCount = 1024;  // Each holds a descriptor.
+// A stat takes about a fifth of this.
+constexpr Duration kPollIntervalPerRetainedLog = 10us;
 
 // As a copy, an expendable file has the protection of its log.
 std::optional<PathPattern> find_rule_pattern(const RuleSet& rules, const std::string& path) {
@@ -25,6 +27,9 @@ std::optional<PathPattern> find_rule_pattern(const RuleSet& rules, const std::st
 
 // The watch of a directory reports no write until the writer closes the file.
 void CaptureTable::watch_retained_log(const std::string& path, const FileStat& stat) {
+  retained_stats_[path] = stat;
+  schedule_update(next_poll_time_);
+  if (retained_logs_.size() >= kMaxRetainedLogCount) return;
   const auto has_file = [stat](const RetainedLog& log) {
     return is_same_file(log.candidate.stat, stat);
   };
@@ -48,6 +53,33 @@ void CaptureTable::watch_retained_log(const std::string& path, const FileStat& s
         // It finds the changes that preceded the watch.
         observer_->request_observation(log.candidate.path);
         retained_logs_.push_back(std::move(log));
+      });
+}
+
+// It finds the writes to the logs that have no watch, for lack of inotify or of a descriptor.
+void CaptureTable::poll_retained_logs() {
+  if (retained_stats_.empty() || is_polling_) return;
+  if (context_.now < next_poll_time_) return schedule_update(next_poll_time_);
+  is_polling_ = true;
+  next_poll_time_ = context_.now + std::max(kMatchInterval, kPollIntervalPerRetainedLog *
+                                                                std::ssize(retained_stats_));
+  jobs_.submit_job(
+      [spool = context_.config.file_system, stats = retained_stats_]() mutable {
+        std::erase_if(stats, [&](const auto& entry) {
+          const Expected<FileStat> stat = spool->read_stat(entry.first);
+          return stat && is_same_file(*stat, entry.second) && is_unmodified(*stat, entry.second);
+        });
+        return std::move(stats);
+      },
+      [this](const std::map<std::string, FileStat>& changed_stats) {
+        is_polling_ = false;
+        schedule_update(next_poll_time_);
+        for (const auto& [path, stat] : changed_stats) {
+          const auto entry = retained_stats_.find(path);
+          if (entry == retained_stats_.end() || entry->second != stat) continue;
+          retained_stats_.erase(entry);
+          observer_->request_observation(path);
+        }
       });
 }
 

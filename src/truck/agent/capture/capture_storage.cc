@@ -156,6 +156,7 @@ void CaptureTable::finish_loading(LoadResult result) {
   if (volume_id_ != 0) context_.volumes.handle_reading("", result.volume);
   device_ = result.device;
   erased_paths_ = std::move(result.erased_paths);
+  if (context_.config.find_copies) request_copy_searches();
   schedule_update();
   if (!result.captures) {
     spdlog::error("cannot load the captures: {}", result.captures.error().message);
@@ -314,6 +315,7 @@ bool CaptureTable::supersede_predecessors(Generation& generation) {
 
 void CaptureTable::remove_generation(Generation& generation, std::function<void(bool)> completion) {
   generation.is_removed = true;
+  cover_copies_of_generation(generation);
   generation.change_handler = nullptr;
   generation.rule = nullptr;
   if (generation.gap_record != nullptr) {

@@ -17,8 +17,6 @@ constexpr Duration kMinReadInterval = 5ms;
 constexpr Duration kReopenTimeout = 10s;
 // Twice Linux's default age for the writeback of a page.
 constexpr Duration kWritebackTime = 1min;
-// The first rename is that of the generation's own source, so the second is that of an unread file.
-constexpr std::uint64_t kMissedRotationRenameCount = 2;
 constexpr std::string_view kGapSuffix = ".gap";
 
 std::string_view to_string(GapCause cause) {
@@ -40,6 +38,7 @@ CaptureTable::CaptureTable(SpoolContext& context, const AgentEnvironment& enviro
 void CaptureTable::set_observer(CaptureObserver* observer) {
   observer_ = observer;
   retained_logs_.clear();
+  retained_stats_.clear();
   for (Generation& generation : generations_) {
     if (observer != nullptr && !generation.is_removed) observer->handle_generation(generation);
   }
@@ -66,6 +65,10 @@ void CaptureTable::process(TimePoint now) {
   for (const RetainedLog& log : retained_logs_) schedule_update(log.expiry_time);
   if (!is_stopping_) match_candidates();
   for (Generation& generation : generations_) update_generation(generation);
+  if (!is_stopping_) {
+    poll_retained_logs();
+    search_copies();
+  }
   sync_captures();
 }
 
@@ -87,6 +90,8 @@ void CaptureTable::add_stored_generation(GenerationState state,
                                          std::optional<std::uint64_t> record_number) {
   state.header.stat.device = device_;
   if (state.capture) context_.volumes.handle_file(make_capture_path(state.header.id));
+  if (state.header.has_outside_copy && state.header.get_log_name() != state.header.name)
+    cover_copies(state.header.get_log_name(), state.header.stat.modification_time_ns);
   Generation& generation = add_generation(std::move(state));
   generation.record_number = record_number;
   observer_->handle_generation(generation);
@@ -191,6 +196,8 @@ bool CaptureTable::needs_copy_search(const Generation& generation) const {
 
 void CaptureTable::handle_renames(const std::vector<std::string>& old_paths, bool has_lost_events) {
   if (old_paths.empty() && !has_lost_events) return;
+  if (has_lost_events) request_copy_searches();
+  for (const std::string& path : old_paths) request_copy_search(path);
   const std::multiset<std::string_view> paths(old_paths.begin(), old_paths.end());
   for (Generation& generation : generations_) {
     if (!generation.counts_renames) continue;
@@ -264,14 +271,24 @@ void CaptureTable::update_generation(Generation& generation) {
         [settings = make_settings(), scope = make_copy_scope(header)](LogReader& reader) {
           reader.end_generation(settings, scope);
         },
-        [this, &generation] { request_poll(generation); });
+        [this, &generation,
+         search_time_ns = header.may_lack_bytes()
+                              ? std::optional(environment_.read_system_time().count())
+                              : std::nullopt] {
+          handle_generation_end(generation, search_time_ns);
+          request_poll(generation);
+        });
   }
   if (needs_copy_search(generation)) {
     generation.rename_count = 0;
     generation.counts_renames = false;
-    return run_job(generation, JobPurpose::kCompare,
-                   [settings = make_settings(), scope = make_copy_scope(header)](
-                       LogReader& reader) { reader.add_missed_generations(settings, scope); });
+    generation.is_searching = true;
+    return run_job(
+        generation, JobPurpose::kCompare,
+        [settings = make_settings(), scope = make_copy_scope(header)](LogReader& reader) {
+          reader.add_missed_generations(settings, scope);
+        },
+        [&generation] { generation.is_searching = false; });
   }
   if (header.has_ended || (is_stopping_ && generation.pending_poll_count == 0)) return;
   const bool has_new_bytes =
@@ -354,6 +371,7 @@ void CaptureTable::read_log(Generation& generation, bool is_poll) {
                                                    generation.state.scanned_size);
         if (generation.pending_poll_count > 0) --generation.pending_poll_count;
         if (generation.is_removed) return;
+        if (!generation.is_opening && !generation.state.error) update_copy_coverage(generation);
         if (generation.state.released_file)
           return release_source(generation, /*is_superseded=*/has_successor(generation));
         generation.intact_system_time = system_time;
@@ -417,7 +435,8 @@ void CaptureTable::prepare_stop() {
 }
 
 bool CaptureTable::is_settled() const {
-  return is_loaded_ && !has_scanned_candidates() && !is_syncing_ &&
+  return is_loaded_ && !has_scanned_candidates() && !is_syncing_ && !is_searching_ &&
+         list_searchable_names().empty() &&
          (!generations_.empty() || cleanup_time_ > context_.now) &&
          std::ranges::none_of(generations_, [this](const Generation& generation) {
            return generation.is_removed ||

@@ -82,6 +82,8 @@ class CaptureTable final : public Task {
 
   // Each holds up to two descriptors.
   static constexpr std::size_t kMaxGenerationCount = 4096;
+  // The first rename is that of a generation's own source, so the second is that of an unread file.
+  static constexpr std::uint64_t kMissedRotationRenameCount = 2;
 
   [[nodiscard]] CaptureSettings make_settings() const;
   void schedule_update(TimePoint time = {}) { deadline_ = std::min(deadline_, time); }
@@ -100,6 +102,22 @@ class CaptureTable final : public Task {
   [[nodiscard]] bool needs_copy_search(const Generation& generation) const;
   void stop_rename_counts(Generation& opened_generation);
 
+  [[nodiscard]] CopyCoverage get_copy_coverage(const std::string& name) const;
+  // Raises CopyCoverage::covered_time_ns to `time_ns`.
+  void cover_copies(const std::string& name, std::int64_t time_ns,
+                    std::optional<bool> may_miss_copies = {});
+  void cover_copies_of_generation(const Generation& generation);
+  [[nodiscard]] bool has_bytes_at_name(const std::string& name) const;
+  // Call it after each read.
+  void update_copy_coverage(Generation& generation);
+  // `search_time_ns` is the start of the generation's own search, if it has needed one.
+  void handle_generation_end(Generation& generation, std::optional<std::int64_t> search_time_ns);
+  // These have no effect on a log without CopyCoverage::may_miss_copies.
+  void request_copy_search(const std::string& name);
+  void request_copy_searches();
+  [[nodiscard]] std::set<std::string> list_searchable_names() const;
+  void search_copies();
+
   void update_generation(Generation& generation);
   void run_job(
       Generation& generation, JobPurpose purpose, std::function<void(LogReader&)> job,
@@ -108,6 +126,7 @@ class CaptureTable final : public Task {
   void apply_state(Generation& generation, GenerationState state);
   void handle_poll(Generation& generation);
   void release_source(Generation& generation, bool is_superseded);
+  void poll_retained_logs();
   void resume_retained_logs(const std::string& path, const std::optional<FileStat>& stat);
   [[nodiscard]] bool may_end_generation(const Generation& generation);
   void match_candidates();
@@ -122,6 +141,9 @@ class CaptureTable final : public Task {
   std::list<Generation> generations_;  // Oldest first.
   std::list<SourceCandidate> candidates_;
   std::list<RetainedLog> retained_logs_;
+  std::map<std::string, FileStat> retained_stats_;  // By path. Also of the logs without a watch.
+  std::set<std::string> unsearched_names_;
+  StateStore::SyncRequest coverage_sync_;
   std::shared_ptr<CaptureJournal> journal_ = std::make_shared<CaptureJournal>();
   std::vector<std::string> erased_paths_;  // Of empty captures that could not be unlinked.
   std::uint64_t next_number_ = 1;
@@ -131,6 +153,8 @@ class CaptureTable final : public Task {
   bool is_loading_ = false;
   bool is_loaded_ = false;
   bool is_matching_ = false;
+  bool is_polling_ = false;  // The retained logs.
+  bool is_searching_ = false;
   bool is_syncing_ = false;
   bool is_stopping_ = false;
   TimePoint deadline_;
@@ -139,6 +163,8 @@ class CaptureTable final : public Task {
   TimePoint last_scan_end_time_ = kNever;
   TimePoint cleanup_time_;  // Of the directory, once no generation is left.
   TimePoint next_match_time_;
+  TimePoint next_poll_time_;
+  TimePoint next_search_time_;
   TimePoint next_sync_time_;
   JobQueue queue_;  // Of its own, so that neither an upload nor a stop delays a capture.
   upload::JobScope jobs_{queue_.make_unlimited_executor()};

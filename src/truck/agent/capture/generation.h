@@ -22,6 +22,7 @@ struct Generation {
   bool is_durable = false;         // The last sync has succeeded.
   bool is_opening = false;         // Its source has never been open.
   bool is_busy = false;            // A job uses `reader`.
+  bool is_searching = false;       // That job searches for the files between two renames.
   bool is_removed = false;
   bool is_superseded = false;     // CaptureFile::mark_superseded() has returned.
   bool is_superseding = false;    // A job calls it for earlier generations.

@@ -111,9 +111,45 @@ std::optional<Comparison> LogReader::search_outside_copies(const CaptureSettings
     return false;
   };
   settings.find_copies({header_.get_log_name(), header_.stat.modification_time_ns,
-                        read_capture_space().usable_bytes / 2, scope.log_names},
+                        read_capture_space().usable_bytes / 2, scope.log_names, scope.listing},
                        visit_copy);
   return own_copy;
+}
+
+// A log that starts with a header has all bytes of a short generation again after a truncation.
+bool LogReader::has_divergent_copy(const CaptureSettings& settings, const CopyScope& scope,
+                                   SpoolFile& log) {
+  if (!settings.find_copies || header_.start_offset + header_.stat.size >= kChunkSize) return false;
+  settings_ = settings;
+  const FileVersion version = state_.version;
+  bool is_divergent = false;
+  settings.find_copies({header_.get_log_name(), header_.stat.modification_time_ns,
+                        read_capture_space().usable_bytes / 2, scope.log_names, scope.listing,
+                        /*needs_whole_name=*/true},
+                       [&](const OutsideCopy& copy) {
+                         const Expected<Comparison> comparison = compare_file(settings, copy.file);
+                         is_divergent = comparison &&
+                                        comparison->kind == Comparison::Kind::kExtension &&
+                                        !is_prefix_of_source(copy, log);
+                         return is_divergent;
+                       });
+  state_.version = version;
+  return is_divergent;
+}
+
+void LogReader::add_unknown_copies(const CaptureSettings& settings, const CopyScope& scope,
+                                   const std::vector<std::shared_ptr<SpoolFile>>& known_files) {
+  settings_ = settings;
+  settings.find_copies(
+      {header_.name, header_.stat.modification_time_ns + 1, read_capture_space().usable_bytes / 2,
+       scope.log_names, scope.listing, /*needs_whole_name=*/true},
+      [&](const OutsideCopy& copy) {
+        const auto has_copy = [&](const auto& file) { return is_prefix_of_source(copy, *file); };
+        if (copy.modification_time_ns > header_.stat.modification_time_ns &&
+            std::ranges::none_of(known_files, has_copy))
+          add_unread_generation(copy);
+        return false;
+      });
 }
 
 void LogReader::attach_outside_copy(const CaptureSettings& settings, const CopyScope& scope) {

@@ -461,7 +461,7 @@ Expected<> LogReader::attach_source(const Comparison& comparison, const std::str
 }
 
 void LogReader::end_generation(const CaptureSettings& settings, const CopyScope& scope) {
-  const bool may_lack_bytes = !header_.is_complete || header_.captured_size < header_.stat.size;
+  const bool may_lack_bytes = header_.may_lack_bytes();
   if (may_lack_bytes) attach_outside_copy(settings, scope);
   if (state_.source) return;
   if (header_.gap_cause == GapCause::kNone && may_lack_bytes)

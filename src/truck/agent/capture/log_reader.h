@@ -87,6 +87,7 @@ struct CopyScope {
   std::set<std::string> log_names;  // Of all generations.
   std::vector<Successor> successors;
   FileStat source_stat;  // Of the log itself, if a rotation has moved it among the copies.
+  std::shared_ptr<CopyListing> listing = std::make_shared<CopyListing>();
 };
 
 bool is_zero(Bytes bytes);
@@ -102,7 +103,7 @@ class LogReader {
   [[nodiscard]] const GenerationState& get_state() const { return state_; }
   void read_log(const CaptureSettings& settings, const ReadRequest& request);
 
-  // These four need a generation without a source.
+  // These five need a generation without a source.
   Expected<Comparison> compare_file(const CaptureSettings& settings,
                                     const std::shared_ptr<SpoolFile>& file);
   // A file that is not `is_original` is a copy, so the log itself may have had further bytes.
@@ -113,6 +114,12 @@ class LogReader {
   // take_unread_generations().
   std::optional<Comparison> search_outside_copies(const CaptureSettings& settings,
                                                   const CopyScope& scope);
+  // Whether a copy outside the spool continues the generation otherwise than `log` does.
+  bool has_divergent_copy(const CaptureSettings& settings, const CopyScope& scope, SpoolFile& log);
+  // Each copy that is dated after the generation, and is no prefix of any of `known_files`, becomes
+  // a generation for take_unread_generations().
+  void add_unknown_copies(const CaptureSettings& settings, const CopyScope& scope,
+                          const std::vector<std::shared_ptr<SpoolFile>>& known_files);
   // For a source that has left the spool, after further files were renamed from the log's name.
   void add_missed_generations(const CaptureSettings& settings, CopyScope scope);
 

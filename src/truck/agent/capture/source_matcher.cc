@@ -115,15 +115,21 @@ void match_last_source(const MatchJob& job, const std::shared_ptr<LogReader>& re
   const CaptureHeader& header = reader->get_state().header;
   // An empty log matches after any number of truncations, and a moved one after any number of
   // later rotations.
+  const bool is_modified =
+      match.candidate.stat.modification_time_ns != header.source_stat->modification_time_ns;
   const bool may_hide_rotations =
-      (header.stat.size == 0 &&
-       match.candidate.stat.modification_time_ns != header.source_stat->modification_time_ns) ||
+      (header.stat.size == 0 && is_modified) ||
       (match.candidate.is_recovered &&
        match.candidate.file->read_usage().value_or(FileUsage{}).is_linked);
-  if (may_hide_rotations && header.path == header.name && header.moved_path.empty())
-    reader->search_outside_copies(settings, {job.log_names, {}, match.candidate.stat});
+  const CopyScope scope{job.log_names, {}, match.candidate.stat, job.copy_listing};
+  const bool was_at_name = header.path == header.name && header.moved_path.empty();
+  if (may_hide_rotations && was_at_name) reader->search_outside_copies(settings, scope);
   const auto comparison = reader->compare_file(settings, match.candidate.file);
   if (!comparison) return;
+  if (comparison->kind == Comparison::Kind::kExtension && is_modified && was_at_name &&
+      !may_hide_rotations && !header.has_outside_copy &&
+      reader->has_divergent_copy(settings, scope, *match.candidate.file))
+    return;
   const bool has_lost_tail = header.gap_cause == GapCause::kReboot ||
                              (header.gap_cause == GapCause::kNone &&
                               reader->get_interruption_cause() == GapCause::kReboot);

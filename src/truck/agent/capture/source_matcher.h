@@ -51,7 +51,8 @@ struct MatchJob {
   std::vector<std::shared_ptr<LogReader>> readers;  // Without a source, oldest first.
   std::vector<GenerationState> open_generations;
   std::set<std::string> log_names;  // Of all generations.
-  bool matches_copies = false;      // Every last source that is in the spool has been observed.
+  std::shared_ptr<CopyListing> copy_listing = std::make_shared<CopyListing>();
+  bool matches_copies = false;  // Every last source that is in the spool has been observed.
 
   // Blocks. The result is in the order of `candidates`.
   std::vector<SourceMatch> operator()() const;

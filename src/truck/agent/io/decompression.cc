@@ -1,5 +1,6 @@
 #include "truck/agent/io/decompression.h"
 
+#include <bzlib.h>
 #include <fcntl.h>
 #include <lzma.h>
 #include <unistd.h>
@@ -10,6 +11,7 @@
 #include <memory>
 
 #include "base/bytes.h"
+#include "truck/agent/core/capture_file_system.h"
 #include "truck/agent/io/descriptor_path.h"
 
 namespace haul::agent {
@@ -28,6 +30,32 @@ bool decode_gzip(int input, const OutputWriter& write_output) {
   for (Buffer bytes(kBufferSize); stream;) {
     const int count = ::gzread(stream.get(), bytes.data(), bytes.size());
     if (count <= 0 || !write_output(Bytes(bytes).first(count))) return count == 0;
+  }
+  return false;
+}
+
+// Parallel compressors write several streams.
+bool decode_bzip2(int input, const OutputWriter& write_output) {
+  bz_stream stream{};
+  const std::unique_ptr<bz_stream, int (*)(bz_stream*)> owner(&stream, ::BZ2_bzDecompressEnd);
+  std::string input_bytes(kBufferSize, '\0');
+  std::string bytes(kBufferSize, '\0');
+  for (int result = BZ_STREAM_END; result == BZ_OK || result == BZ_STREAM_END;) {
+    const bool may_have_output = result == BZ_OK && stream.avail_out == 0;
+    if (stream.avail_in == 0 && !may_have_output) {
+      const ssize_t count = ::read(input, input_bytes.data(), input_bytes.size());
+      if (count <= 0) return count == 0 && result == BZ_STREAM_END;
+      stream.next_in = input_bytes.data();
+      stream.avail_in = count;
+    }
+    if (result == BZ_STREAM_END) {
+      ::BZ2_bzDecompressEnd(&stream);
+      if (::BZ2_bzDecompressInit(&stream, /*verbosity=*/0, /*small=*/0) != BZ_OK) return false;
+    }
+    stream.next_out = bytes.data();
+    stream.avail_out = bytes.size();
+    result = ::BZ2_bzDecompress(&stream);
+    if (!write_output(to_bytes(bytes).first(bytes.size() - stream.avail_out))) return false;
   }
   return false;
 }
@@ -75,9 +103,22 @@ bool decode_zstd(int input, const OutputWriter& write_output) {
 auto find_decoder(const std::filesystem::path& path) {
   const std::filesystem::path extension = path.extension();
   return extension == ".gz"    ? &decode_gzip
+         : extension == ".bz2" ? &decode_bzip2
          : extension == ".xz"  ? &decode_xz
          : extension == ".zst" ? &decode_zstd
                                : nullptr;
+}
+
+// FAT has no O_TMPFILE, so the file briefly has a name there, which no scan sees.
+FileDescriptor create_unnamed_file(const std::filesystem::path& spool_directory) {
+  FileDescriptor file(::open(spool_directory.c_str(), O_TMPFILE | O_RDWR | O_CLOEXEC, 0600));
+  if (file.is_valid()) return file;
+  std::error_code error;  // mkostemp() reports it.
+  std::filesystem::create_directory(spool_directory / kCaptureDirectory, error);
+  std::string path = spool_directory / kCaptureDirectory / "copy-XXXXXX";
+  file = FileDescriptor(::mkostemp(path.data(), O_CLOEXEC));
+  if (file.is_valid()) ::unlink(path.c_str());
+  return file;
 }
 
 }  // namespace
@@ -88,7 +129,7 @@ bool has_compressed_extension(const std::filesystem::path& path) {
 
 FileDescriptor decompress_file(const FileDescriptor& input, const std::filesystem::path& path,
                                const std::filesystem::path& directory, std::uint64_t max_size) {
-  const FileDescriptor output(::open(directory.c_str(), O_TMPFILE | O_RDWR | O_CLOEXEC, 0600));
+  const FileDescriptor output = create_unnamed_file(directory);
   std::uint64_t size = 0;
   const auto write_output = [&](Bytes bytes) {
     size += bytes.size();

@@ -1,4 +1,4 @@
-// Decompresses the copies that logrotate has compressed with gzip, xz or zstd.
+// Decompresses the copies that logrotate has compressed with gzip, bzip2, xz or zstd.
 #pragma once
 
 #include <filesystem>
@@ -9,8 +9,8 @@ namespace haul::agent {
 
 bool has_compressed_extension(const std::filesystem::path& path);
 
-// Blocks. Returns a read-only file without a name in `directory`, which is invalid after any
-// failure, or beyond `max_size`. The extension of `path` selects the format of `input`.
+// Blocks. Returns a read-only file without a name in the spool `directory`, which is invalid after
+// any failure, or beyond `max_size`. The extension of `path` selects the format of `input`.
 FileDescriptor decompress_file(const FileDescriptor& input, const std::filesystem::path& path,
                                const std::filesystem::path& directory, std::uint64_t max_size);
 

@@ -19,6 +19,7 @@
 #include "base/file.h"
 #include "truck/agent/capture/copy_identity.h"
 #include "truck/agent/io/decompression.h"
+#include "truck/agent/state/instance_table.h"
 #include "truck/source/posix_file.h"
 
 namespace haul::agent {
@@ -150,21 +151,37 @@ std::map<std::pair<std::int64_t, fs::path>, bool> list_copies(const CopySearch& 
   const LogSearch& search = copy_search.search;
   const fs::path spool_directory = resolve_path(search.spool_directory);
   const fs::path log = spool_directory / query.log_name;
-  std::set<std::string> logs{log};
-  for (const std::string& name : query.log_names) logs.insert(spool_directory / name);
   const std::vector<RotationRule> rules = read_rotation_rules(copy_search.logrotate_paths);
-  const auto rotated_logs = list_rotated_logs(rules, logs);
-  std::vector<fs::path> paths = list_files(resolve_path(spool_directory / ".."), kMaxDepth);
-  // Any file may be the log of another program, unless the agent has moved it there.
-  const std::string saved_directory = resolve_path(search.saved_directory) / "";
-  for (const fs::path& path : paths) {
-    if (saved_directory.empty() || !path.native().starts_with(saved_directory)) logs.insert(path);
+  const auto listing = query.listing ? query.listing : std::make_shared<CopyListing>();
+  if (!*listing) {
+    const std::vector<fs::path> paths = list_files(resolve_path(spool_directory / ".."), kMaxDepth);
+    listing->emplace(paths.begin(), paths.end());
   }
+  std::set<std::pair<std::int64_t, fs::path>> dated_paths;
+  const auto add_path = [&](const std::string& path) {
+    if (!is_rotated_path(path, query.log_name) || !has_name_or_extension(path, query.log_name) ||
+        !is_rotated_out_of_spool(search, path, query.log_name))
+      return;
+    const auto stat = upload::read_stat_at(AT_FDCWD, path.c_str(), path).value_or(std::nullopt);
+    if (stat && stat->modification_time_ns >= query.min_modification_time_ns)
+      dated_paths.emplace(stat->modification_time_ns, path);
+  };
+  std::ranges::for_each(**listing, add_path);
   std::set<fs::path> old_directories;
   for (const RotationRule& rule : rules)
     old_directories.insert(resolve_path(log.parent_path() / rule.old_directory));
-  for (const fs::path& directory : old_directories)
-    std::ranges::copy(list_files(directory, 0), std::back_inserter(paths));
+  for (const fs::path& directory : old_directories) {
+    for (const fs::path& path : list_files(directory, 0)) add_path(path);
+  }
+  if (dated_paths.empty()) return {};
+  std::set<std::string> logs{log};
+  for (const std::string& name : query.log_names) logs.insert(spool_directory / name);
+  const auto rotated_logs = list_rotated_logs(rules, logs);
+  // Any file may be the log of another program, unless the agent has moved it there.
+  const std::string saved_directory = resolve_path(search.saved_directory) / "";
+  for (const std::string& path : **listing) {
+    if (saved_directory.empty() || !path.starts_with(saved_directory)) logs.insert(path);
+  }
   const auto is_configured = [&](const fs::path& path) {
     const auto entry = rotated_logs.find(path.parent_path());
     return entry != rotated_logs.end() && entry->second.contains(log);
@@ -176,13 +193,10 @@ std::map<std::pair<std::int64_t, fs::path>, bool> list_copies(const CopySearch& 
            (is_configured(path) || has_unique_path(path, log, logs));
   };
   std::map<std::pair<std::int64_t, fs::path>, bool> copies;
-  for (const fs::path& path : paths) {
-    if (!has_name_or_extension(path, query.log_name) ||
-        !is_rotated_out_of_spool(search, path, query.log_name))
-      continue;
-    const auto stat = upload::read_stat_at(AT_FDCWD, path.c_str(), path).value_or(std::nullopt);
-    if (stat && stat->modification_time_ns >= query.min_modification_time_ns && is_copy(path))
-      copies[{stat->modification_time_ns, path}] = is_configured(path);
+  for (const auto& [time_ns, path] : dated_paths) {
+    const bool has_whole_name = path.filename().native().starts_with(log.filename().native());
+    if ((!query.needs_whole_name || has_whole_name || is_configured(path)) && is_copy(path))
+      copies[{time_ns, path}] = is_configured(path);
   }
   return copies;
 }

@@ -319,5 +319,87 @@ TEST_F(CommonHeaderTest, AmbiguousCopyInTheSpoolKeepsItsName) {
   EXPECT_THAT(list_complete_versions("old/frames.log.1"), testing::ElementsAre("header frame"));
 }
 
+// Its copies are dated after the agent's last search.
+class AbsentLogTest : public UnreadCopyTest {
+ protected:
+  AbsentLogTest() {
+    start_agent();
+    run_until_removed("engine.log");
+    run_agent(10s);
+  }
+
+  void write_copy(const std::string& path, const std::string& content) {
+    near_.write_file(path, content);
+    last_write_time(near_.directory / path, std::chrono::file_clock::now() + 1s);
+  }
+};
+
+TEST_F(AbsentLogTest, LogThatIsRotatedDuringAStopIsSavedOnce) {
+  stop_agent();
+  write_copy("old/engine.log.1", "second");
+  write_copy("staging/engine_1.log", "of another program");
+  near_.write_file("old/engine.log.2", "sent");
+  last_write_time(near_.directory / "old/engine.log.2", std::chrono::file_clock::now() - 1h);
+  spool_.write_file("engine.log", "");
+  expect_unread_copies({"second"});
+}
+
+TEST_F(AbsentLogTest, CopyOfAnEmptyLogDuringASuspensionIsSavedOnce) {
+  spool_.write_file("engine.log", "");
+  run_agent(10s);
+  write_copy("old/engine.log.1", "second");
+  spool_.append_to_file("engine.log", "latest");
+  run_agent(10s);
+  EXPECT_EQ(count_uploads(), 3U);
+  expect_unread_copies({"second"});
+}
+
+TEST_F(AbsentLogTest, LogThatIsRenamedDuringASuspensionIsSavedOnce) {
+  spool_.write_file("engine.log", "second");
+  write_copy("old/engine.log.1", "second");
+  remove(path_);
+  run_agent(10s);
+  EXPECT_EQ(count_uploads(), 2U);
+  expect_unread_copies({"second"});
+}
+
+TEST_F(UnreadCopyTest, LogThatRepeatsItsHeaderHidesNoTruncation) {
+  near_.write_file("old/engine.log.1", "sent first");
+  spool_.append_to_file("engine.log", " second");
+  expect_unread_copies({});
+  EXPECT_THAT(list_complete_versions("engine.log"),
+              testing::ElementsAre("sent first", "sent second"));
+}
+
+TEST_F(UnreadCopyTest, CopyOfAnIntactLogEndsNoGeneration) {
+  near_.write_file("old/engine.log.1", "sent first");
+  spool_.append_to_file("engine.log", " first second");
+  expect_unread_copies({});
+  EXPECT_THAT(list_complete_versions("engine.log"), testing::ElementsAre("sent first second"));
+}
+
+TEST_F(UnreadCopyTest, LinesAfterTheEndOfAnUnsavedLogAreSaved) {
+  start_agent();
+  agent_->set_paused(true);
+  run_agent(3min);
+  stop_agent();
+  near_.write_file("old/engine.log.1", "sent unsent");
+  last_write_time(near_.directory / "old/engine.log.1", last_write_time(path_) + 1s);
+  spool_.write_file("engine.log", "latest");
+  start_agent();
+  agent_->set_paused(false);
+  run_agent(1min);
+  expect_unread_copies({"sent unsent"});
+}
+
+TEST_P(SuspendedAgentTest, KillBeforeTheSearchLosesNoGeneration) {
+  for (const std::string content : {"second", ""}) rotate_log(content);
+  last_write_time(near_.directory / "old/engine.log.8", std::chrono::file_clock::now() + 1s);
+  remove(path_);
+  run_agent(1s);
+  stop_agent();
+  expect_unread_copies({"second"});
+}
+
 }  // namespace
 }  // namespace haul::agent

@@ -1,0 +1,188 @@
+// The part of CaptureTable that searches for the rotated copies of a log that was absent or empty,
+// which no generation's own search finds. See journal/copies-outside-the-spool.md.
+#include <algorithm>
+#include <ranges>
+
+#include "truck/agent/capture/capture_table.h"
+
+namespace haul::agent {
+namespace {
+
+// Each job lists the files near the spool once.
+constexpr Duration kSearchInterval = 1s;
+constexpr std::size_t kMaxCoverageCount = 4096;
+
+struct CopySearchTask {
+  CaptureHeader header;  // Of an empty generation that has the covered time.
+  std::vector<std::shared_ptr<SpoolFile>> known_files;
+};
+
+std::vector<GenerationState> find_unread_generations(const CaptureSettings& settings,
+                                                     const CopyScope& scope,
+                                                     const std::vector<CopySearchTask>& tasks) {
+  std::vector<GenerationState> generations;
+  for (const CopySearchTask& task : tasks) {
+    LogReader reader({task.header}, std::make_shared<GenerationFile>());
+    reader.add_unknown_copies(settings, scope, task.known_files);
+    std::ranges::move(reader.take_unread_generations(), std::back_inserter(generations));
+  }
+  return generations;
+}
+
+}  // namespace
+
+CopyCoverage CaptureTable::get_copy_coverage(const std::string& name) const {
+  const auto& coverages = context_.store.get_state().copy_coverages;
+  const auto entry = coverages.find(name);
+  return entry != coverages.end() ? entry->second : CopyCoverage{name};
+}
+
+void CaptureTable::cover_copies(const std::string& name, std::int64_t time_ns,
+                                std::optional<bool> may_miss_copies) {
+  if (!context_.config.find_copies) return;
+  CopyCoverage coverage = get_copy_coverage(name);
+  coverage.covered_time_ns = std::max(coverage.covered_time_ns, time_ns);
+  coverage.may_miss_copies = may_miss_copies.value_or(coverage.may_miss_copies);
+  context_.store.put_copy_coverage(coverage);
+  const auto& coverages = context_.store.get_state().copy_coverages;
+  if (coverages.size() <= kMaxCoverageCount) return;
+  const CopyCoverage oldest =
+      std::ranges::min(coverages | std::views::values, {}, &CopyCoverage::covered_time_ns);
+  context_.store.erase_copy_coverage(oldest.log_name);
+}
+
+void CaptureTable::request_copy_search(const std::string& name) {
+  if (!get_copy_coverage(name).may_miss_copies) return;
+  unsearched_names_.insert(name);
+  schedule_update();
+}
+
+void CaptureTable::request_copy_searches() {
+  for (const auto& [name, coverage] : context_.store.get_state().copy_coverages)
+    request_copy_search(name);
+}
+
+bool CaptureTable::has_bytes_at_name(const std::string& name) const {
+  return std::ranges::any_of(generations_, [&](const Generation& generation) {
+    return generation.has_bytes_at_name == true && !generation.is_removed &&
+           generation.get_header().name == name;
+  });
+}
+
+// A single rename from the name leaves no room for a file that the agent has not read.
+void CaptureTable::update_copy_coverage(Generation& generation) {
+  const CaptureHeader& header = generation.get_header();
+  const bool has_bytes = !generation.is_rotated() && header.stat.size > 0;
+  const std::optional<bool> had_bytes = std::exchange(generation.has_bytes_at_name, has_bytes);
+  if (had_bytes == has_bytes || header.has_unknown_order || header.has_outside_copy ||
+      header.has_overwritten_bytes)
+    return;
+  const bool was_missing_copies = get_copy_coverage(header.name).may_miss_copies;
+  if (has_bytes) {
+    const Generation* predecessor = nullptr;
+    for (const Generation& other : generations_) {
+      if (other.reader && other.get_header().name == header.name &&
+          other.get_header().number < header.number)
+        predecessor = &other;
+    }
+    const bool follows_rename = !had_bytes && predecessor != nullptr && predecessor->state.source &&
+                                predecessor->rename_count == 1;
+    if (was_missing_copies && follows_rename && !unsearched_names_.contains(header.name))
+      return cover_copies(header.name, 0, /*may_miss_copies=*/false);
+    return request_copy_search(header.name);
+  }
+  // Only the latest generation tells since when the name has no bytes.
+  const bool is_explained = generation.rename_count == 1 && generation.state.source;
+  if (has_successor(generation) && (!had_bytes || is_explained) && has_bytes_at_name(header.name))
+    return;
+  if (!was_missing_copies)
+    cover_copies(header.name, header.stat.modification_time_ns, /*may_miss_copies=*/true);
+  const bool is_new_log = !had_bytes && !generation.is_rotated();
+  if (is_new_log ? !was_missing_copies
+                 : is_explained || (generation.state.is_deleted && header.is_complete))
+    return;
+  request_copy_search(header.name);
+  // The capture already has the change, so after a kill only the state would lead to the search.
+  if (context_.config.find_copies) coverage_sync_ = context_.store.request_sync([](const auto&) {});
+}
+
+// The generation's search covers the copies that no later generation has had.
+void CaptureTable::handle_generation_end(Generation& generation,
+                                         std::optional<std::int64_t> search_time_ns) {
+  const CaptureHeader& header = generation.get_header();
+  if (header.has_unknown_order || header.get_log_name() != header.name) return;
+  generation.has_bytes_at_name = false;
+  if (!search_time_ns) {
+    if (!get_copy_coverage(header.name).may_miss_copies)
+      cover_copies(header.name, header.stat.modification_time_ns, /*may_miss_copies=*/true);
+    return request_copy_search(header.name);
+  }
+  cover_copies(header.name, *search_time_ns, !has_bytes_at_name(header.name));
+}
+
+// A rotation dates its copy before it unlinks the log, which moves the log's change time.
+void CaptureTable::cover_copies_of_generation(const Generation& generation) {
+  const CaptureHeader& header = generation.get_header();
+  if (!generation.reader || generation.is_opening || header.get_log_name() != header.name) return;
+  // Unread copies may precede those of this generation.
+  if (unsearched_names_.contains(header.name)) return;
+  cover_copies(
+      header.name,
+      std::max(header.stat.modification_time_ns, generation.state.version.stat.change_time_ns),
+      get_copy_coverage(header.name).may_miss_copies || !has_bytes_at_name(header.name));
+}
+
+std::set<std::string> CaptureTable::list_searchable_names() const {
+  std::set<std::string> names = unsearched_names_;
+  if (names.empty()) return names;
+  // These generations may take the copies with better evidence, or own them.
+  for (const Generation& generation : generations_) {
+    const bool has_own_search = generation.rename_count >= kMissedRotationRenameCount &&
+                                generation.state.source && !generation.state.is_in_spool;
+    if (generation.reader && !generation.is_removed && !generation.get_header().has_outside_copy &&
+        (generation.is_opening || generation.awaits_source() || has_own_search ||
+         generation.is_searching))
+      names.erase(generation.get_header().name);
+  }
+  return names;
+}
+
+void CaptureTable::search_copies() {
+  if (unsearched_names_.empty() || is_searching_ || !has_scanned_spool()) return;
+  if (context_.now < next_search_time_) return schedule_update(next_search_time_);
+  std::vector<CopySearchTask> tasks;
+  for (const std::string& name : list_searchable_names()) {
+    unsearched_names_.erase(name);
+    const CopyCoverage coverage = get_copy_coverage(name);
+    if (!coverage.may_miss_copies || !context_.config.spool.rules.find_rule(name).follows) continue;
+    CopySearchTask& task = tasks.emplace_back(
+        CopySearchTask{{.id = load_big_endian<std::uint64_t>(compute_sha256(to_bytes(name)).data()),
+                        .number = next_number_++,
+                        .name = name,
+                        .stat = {.modification_time_ns = coverage.covered_time_ns}}});
+    for (const Generation& generation : generations_) {
+      if (generation.reader && generation.file && generation.get_header().name == name)
+        task.known_files.push_back(generation.state.source ? generation.state.source
+                                                           : generation.file);
+    }
+  }
+  if (tasks.empty()) return;
+  is_searching_ = true;
+  jobs_.submit_job([settings = make_settings(), scope = CopyScope{list_log_names()},
+                    tasks] { return find_unread_generations(settings, scope, tasks); },
+                   [this, tasks, time_ns = environment_.read_system_time().count()](
+                       std::vector<GenerationState> generations) {
+                     is_searching_ = false;
+                     next_search_time_ = context_.now + kSearchInterval;
+                     for (GenerationState& state : generations)
+                       add_stored_generation(std::move(state));
+                     for (const CopySearchTask& task : tasks) {
+                       const std::string& name = task.header.name;
+                       cover_copies(name, time_ns,
+                                    unsearched_names_.contains(name) || !has_bytes_at_name(name));
+                     }
+                     schedule_update();
+                   });
+}
+
+}  // namespace haul::agent
