@@ -17,7 +17,7 @@ from harness.released_data import (DEPLOYMENTS, PARTIAL_FILE_SIZE, REMOVED_FILE_
 from harness.releases import extract_archive
 
 # Their samples have every deployment, an agent's state and the answers after an export.
-RELEASES = ("0.1.1", "0.2.0", "0.2.1")
+RELEASES = ("0.1.1", "0.2.0", "0.2.1", "0.3.0")
 SAMPLES = [("0.1.0", "servers-1"), ("0.1.0", "servers-3"),
            *((release, deployment) for release in RELEASES for deployment in DEPLOYMENTS)]
 # The samples' prefixes are old enough to be exported at once otherwise.

@@ -20,11 +20,11 @@ from test_released_data import WRITING_SYSTEM_CALLS, interrupt_server
 pytestmark = pytest.mark.skipif(not FAKETIME_LIBRARY, reason="libfaketime is not installed")
 
 
-@pytest.fixture
-def sample(testbed, monkeypatch):
+@pytest.fixture(params=["0.2.1", "0.3.0"])
+def sample(testbed, monkeypatch, request):
     """The tier, not yet started, and the release's answers. Orders and certificates expire, so
     every process runs an hour after the sample's date."""
-    directory = extract_archive(testbed, "0.2.1-fleet")
+    directory = extract_archive(testbed, f"{request.param}-fleet")
     for path in directory.iterdir():
         path.rename(testbed.directory / path.name)
     expected = json.loads((testbed.directory / "servers-3/expected.json").read_text())
