@@ -16,5 +16,5 @@ The log keeps its rule's priority, links and settle time, so it completes 2 s af
 by its log's name. Keeping only the extension, as at first, served `*.log` but lost a rule for `engine.log`.
 
 On a full disk the command closes its file, which the agent can then save and delete, and blocks the producer. Dropping lines would be a gap. After a
-signal it reads on for up to 5 s, since the signal usually reaches the producer too. A blocked signal is delivered even if it is ignored, so the
+signal it read on for up to 5 s, which [lost lines](bugs/piped_log_loses_shutdown_lines.md); it now reads to the end. A blocked signal is delivered even if it is ignored, so the
 command leaves ignored ones alone; it ended under `nohup` before.

@@ -77,18 +77,32 @@ def test_reads_on_after_a_signal_and_a_deletion(testbed, spool):
     wait_until(lambda: read_generations(spool) == ["first\n"], "the first line")
     (spool / "engine.log").unlink()
     writer.send_signal(signal.SIGTERM)
-    writer.popen.stdin.write(b"last\n")
+    writer.popen.communicate(b"last\n")
     assert writer.wait() == 0, writer.describe()
     assert read_generations(spool) == ["last\n"]
 
 
-def test_ignored_signal_stays_ignored(testbed, spool):
-    writer = testbed.start_haul("log", "engine.log", "--spool-dir", spool, stdin=subprocess.PIPE,
-                                bufsize=0, wrapper=["nohup"])
+def test_only_a_second_termination_signal_ends_it_before_its_input(testbed, spool):
+    writer = start_writer(testbed, spool, "engine.log")
     writer.popen.stdin.write(b"first\n")
     wait_until(lambda: read_generations(spool) == ["first\n"], "the first line")
-    writer.send_signal(signal.SIGHUP)
-    time.sleep(7)  # Exceeds the time for which it reads after a termination signal.
+    for number in (signal.SIGHUP, signal.SIGTERM, signal.SIGHUP):
+        writer.send_signal(number)
+    time.sleep(7)
+    writer.popen.stdin.write(b"last\n")
+    wait_until(lambda: read_generations(spool) == ["first\nlast\n"], "the last line")
+    writer.send_signal(signal.SIGINT)
+    assert writer.wait() == 1 and "before its input" in writer.read_stderr()
+
+
+def test_ignored_signal_stays_ignored(testbed, spool):
+    writer = testbed.start_haul("log", "engine.log", "--spool-dir", spool, stdin=subprocess.PIPE,
+                                bufsize=0, wrapper=["env", "--ignore-signal=INT"])
+    writer.popen.stdin.write(b"first\n")
+    wait_until(lambda: read_generations(spool) == ["first\n"], "the first line")
+    for _ in range(3):
+        writer.send_signal(signal.SIGINT)
+        time.sleep(0.5)
     writer.popen.communicate(b"last\n")
     assert read_generations(spool) == ["first\nlast\n"]
 

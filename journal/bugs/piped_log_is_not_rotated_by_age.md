@@ -11,4 +11,4 @@ not complete, and has no event. With an `on_request` rule, a request waits for t
 **Test.** `test_idle_log_is_rotated_after_an_hour` and `test_log_without_line_feeds_is_rotated_after_an_hour` in
 `tests/test_piped_log_parts.py`, each, an expected failure.
 
-Open.
+**Fix.** The writer also wakes at the maximum age, and waits one more minute for the end of a line.

@@ -30,8 +30,8 @@ using upload::make_file_error;
 constexpr std::size_t kMaxBaseNameSize = NAME_MAX - 32;
 // A longer line is split between two files.
 constexpr std::uint64_t kMaxLineSize = kMebibyte;
-// A signal usually reaches the producer too, whose last lines follow it.
-constexpr Duration kDrainTimeout = 5s;
+// So is a line that has not ended this long after the maximum age of its file.
+constexpr Duration kMaxLineDuration = 1min;
 constexpr Duration kRetryInterval = 500ms;
 
 Expected<> validate_options(const LogWriterOptions& options) {
@@ -109,6 +109,21 @@ class LogWriter {
     return {};
   }
 
+  // When finish_expired_file() will rotate the file, unless bytes arrive before.
+  [[nodiscard]] TimePoint get_expiry_time() const {
+    if (!file_.is_valid() || options_.max_age > kNever - start_time_ - kMaxLineDuration)
+      return kNever;
+    return start_time_ + options_.max_age + (is_at_line_start_ ? 0s : kMaxLineDuration);
+  }
+
+  // The next write starts another file.
+  Expected<> finish_expired_file() {
+    if (runtime::read_clock() < get_expiry_time()) return {};
+    // A full disk may refuse the longer name, which start_file() then tries again.
+    if (is_at_path(file_, path_)) std::ignore = rotate_file();
+    return close_file();
+  }
+
   Expected<> close_file() {
     const FileDescriptor file = std::exchange(file_, {});
     if (file.is_valid() && ::fdatasync(file.get()) != 0) return make_file_error("sync", path_);
@@ -171,14 +186,17 @@ class LogWriter {
   TimePoint start_time_;
 };
 
-// Turns the first termination signal into a deadline. An ignored one, as under nohup, stays
-// ignored.
-class StopDeadline {
+// A signal usually reaches the producer too, whose last lines follow it at any time. So SIGHUP has
+// no effect, and only a second SIGINT or SIGTERM has. An ignored signal stays ignored.
+class StopSignals {
  public:
-  StopDeadline() {
+  StopSignals() {
+    std::signal(SIGHUP, SIG_IGN);
+    // The message about a signal may go to a pipe whose reader has ended.
+    std::signal(SIGPIPE, SIG_IGN);
     sigset_t signals;
     ::sigemptyset(&signals);
-    for (const int number : {SIGHUP, SIGINT, SIGTERM}) {
+    for (const int number : {SIGINT, SIGTERM}) {
       struct sigaction action {};
       if (::sigaction(number, nullptr, &action) != 0 || action.sa_handler != SIG_IGN)
         ::sigaddset(&signals, number);
@@ -187,32 +205,32 @@ class StopDeadline {
     signals_ = FileDescriptor(::signalfd(-1, &signals, SFD_CLOEXEC));
   }
 
-  [[nodiscard]] bool has_passed() const { return runtime::read_clock() >= deadline_; }
+  [[nodiscard]] bool should_stop() const { return signal_count_ >= 2; }
 
-  // Waits for up to kRetryInterval. Returns true if `descriptor`, which may be -1, is readable.
-  bool wait_for_input(int descriptor) {
+  // Returns true if `descriptor`, which may be -1, is readable.
+  bool wait_for_input(int descriptor, Duration timeout) {
     std::array<pollfd, 2> entries{{{descriptor, POLLIN, 0}, {signals_.get(), POLLIN, 0}}};
     ::poll(entries.data(), entries.size(),
-           descriptor >= 0 && signals_.is_valid() ? -1 : kRetryInterval / 1ms);
-    if (entries[1].revents != 0) {
-      signals_ = {};
-      deadline_ = runtime::read_clock() + kDrainTimeout;
-    }
+           static_cast<int>(std::clamp<Duration>(timeout, 0s, 1h) / 1ms + 1));
+    signalfd_siginfo signal{};
+    if (entries[1].revents != 0 && ::read(signals_.get(), &signal, sizeof(signal)) > 0 &&
+        ++signal_count_ == 1)
+      spdlog::warn("reading until the end of the input; a second signal discards the rest");
     return entries[0].revents != 0;
   }
 
  private:
   FileDescriptor signals_;
-  TimePoint deadline_ = kNever;
+  int signal_count_ = 0;
 };
 
-Expected<> retry_while_full(const std::function<Expected<>()>& operation, StopDeadline& deadline) {
+Expected<> retry_while_full(const std::function<Expected<>()>& operation, StopSignals& signals) {
   for (bool is_first = true;; is_first = false) {
     Expected<> result = operation();
-    if (result || result.error().cause != ErrorCause::kNoSpace || deadline.has_passed())
+    if (result || result.error().cause != ErrorCause::kNoSpace || signals.should_stop())
       return result;
     if (is_first) spdlog::warn("waiting for free space: {}", result.error().message);
-    deadline.wait_for_input(-1);
+    signals.wait_for_input(-1, kRetryInterval);
   }
 }
 
@@ -220,20 +238,24 @@ Expected<> retry_while_full(const std::function<Expected<>()>& operation, StopDe
 
 Expected<> write_log(int input_descriptor, const LogWriterOptions& options) {
   HAUL_TRY(validate_options(options));
-  StopDeadline deadline;
+  StopSignals signals;
   LogWriter writer(options);
-  HAUL_TRY(retry_while_full([&] { return writer.lock_marker(); }, deadline));
+  HAUL_TRY(retry_while_full([&] { return writer.lock_marker(); }, signals));
   Buffer buffer(64 * kKibibyte);
-  while (!deadline.has_passed()) {
-    if (!deadline.wait_for_input(input_descriptor)) continue;
+  while (!signals.should_stop()) {
+    HAUL_TRY(writer.finish_expired_file());
+    if (!signals.wait_for_input(input_descriptor, writer.get_expiry_time() - runtime::read_clock()))
+      continue;
     const ssize_t size = ::read(input_descriptor, buffer.data(), buffer.size());
-    if (size == 0) break;
+    if (size == 0) return writer.close_file();
     if (size < 0 && errno == EAGAIN) continue;
     if (size < 0) return make_system_error(ErrorCause::kFailed, "cannot read the standard input");
     Bytes data = Bytes(buffer).first(size);
-    HAUL_TRY(retry_while_full([&] { return writer.write_bytes(data); }, deadline));
+    HAUL_TRY(retry_while_full([&] { return writer.write_bytes(data); }, signals));
   }
-  return writer.close_file();
+  HAUL_TRY(writer.close_file());
+  return make_error(ErrorCause::kFailed, "a second signal has ended {:?} before its input",
+                    options.name);
 }
 
 }  // namespace haul::agent
