@@ -111,7 +111,7 @@ void FileUploader::upload_pipe(const std::shared_ptr<PipeSource>& source,
               if (event.kind == upload::EventKind::kFailed) source->close(event.error);
               handler(index, event);
             }});
-  const upload::UploadId id = client_->enqueue_upload(source);
+  const upload::UploadId id = client_->enqueue_upload(source, policy_.priority);
   batch_->last_events[id] = {0, {.id = id, .description = source->get_description()}};
   run_batch();
   source->close({ErrorCause::kInvalidArgument, "the upload is complete"});
@@ -194,7 +194,7 @@ void FileUploader::enqueue_hashed_files() {
       report_local_failure(index, file.error());
       continue;
     }
-    const upload::UploadId id = client_->enqueue_upload(*file);
+    const upload::UploadId id = client_->enqueue_upload(*file, policy_.priority);
     batch_->sources[id] = *file;
     batch_->queued_bytes += (*file)->get_seal().size;
     batch_->last_events[id] = {

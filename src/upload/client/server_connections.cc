@@ -168,6 +168,7 @@ void ServerConnections::update_member(TimePoint now, Member& member) {
       connection.queue_message(AbandonConnection{id});
   }
   has_worked_ |= is_settled(now, connection);
+  context_.has_authenticated_server |= connection.is_welcomed();
   member.backlog_time = context_.has_overtaking_upload && has_long_backlog(connection)
                             ? std::min(member.backlog_time, now)
                             : kNever;
@@ -185,7 +186,11 @@ void ServerConnections::update_member(TimePoint now, Member& member) {
 
 void ServerConnections::handle_failure(TimePoint now, const Member& member) {
   const Connection& connection = *member.connection;
-  const auto& [kind, error] = *connection.get_failure();
+  const Kind kind = connection.get_failure()->kind;
+  Error error = connection.get_failure()->error;
+  // The settings are known to be right, so whoever refuses without a proof may be a captive portal.
+  if (context_.has_authenticated_server && !connection.is_authenticated() && !error.is_temporary())
+    error.cause = ErrorCause::kUnavailable;
   const bool is_repeated = std::exchange(context_.last_error, error.message) == error.message;
   context_.counters.record_failure_count += kind == Kind::kRewrite ? 1 : 0;
   has_worked_ |= kind == Kind::kRewrite;  // The path is at fault.

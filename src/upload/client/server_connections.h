@@ -22,9 +22,10 @@ struct ConnectionContext {
   PathTotals closed_path_totals;
   std::string last_error;
   Duration probe_interval = 1s;
-  std::size_t server_count = 0;        // That the pool tries at once if none answers.
-  bool is_backing_off = false;         // See PoolConfig::backs_off_while_idle.
-  bool has_overtaking_upload = false;  // A pending upload is more urgent than another.
+  std::size_t server_count = 0;           // That the pool tries at once if none answers.
+  bool is_backing_off = false;            // See PoolConfig::backs_off_while_idle.
+  bool has_overtaking_upload = false;     // A pending upload is more urgent than another.
+  bool has_authenticated_server = false;  // At any time.
 };
 
 class ServerConnections {
