@@ -6,6 +6,8 @@ import signal
 import subprocess
 from pathlib import Path
 
+import pytest
+
 from harness import open_route
 from harness.agents import Agent
 from test_expected_failures import check_promise, expect_failure, poll_condition, write_input
@@ -35,7 +37,7 @@ def wait_for_polls(drain):
     drain.wait_while_running(lambda: read_switch_count() >= expected_count, "further polls")
 
 
-@expect_failure()
+@pytest.mark.parametrize("has_trigger", [False, True])
 def test_drain_waits_for_a_file_that_is_compressed_meanwhile(testbed, has_trigger):
     """D7: the server is paused throughout, so neither the file nor its replacement is saved."""
     agent = start_agent(testbed)
@@ -57,7 +59,7 @@ def test_drain_waits_for_a_file_that_is_compressed_meanwhile(testbed, has_trigge
                   f"drain exited with 0, and the spool has {agent.list_files()}")
 
 
-@expect_failure()
+@pytest.mark.parametrize("has_trigger", [False, True])
 def test_drain_ends_at_its_timeout_if_the_agent_does_not_answer(testbed, has_trigger):
     """D8: a power-off script relies on --timeout."""
     agent = start_agent(testbed)

@@ -4,15 +4,17 @@ import os
 import subprocess
 import time
 
+import pytest
+
 from harness import open_route
 from harness.agents import Agent
 from harness.fault_cluster import FAKETIME_LIBRARY
-from test_expected_failures import check_promise, expect_failure, poll_condition, write_input
+from test_expected_failures import check_promise, poll_condition, write_input
 
 CLOCK_RATE = 3600
 
 
-@expect_failure()
+@pytest.mark.parametrize("has_trigger", [False, True])
 def test_negated_ignore_pattern_covers_the_rotated_parts(testbed, has_trigger):
     """G10, A17: a rule or a request for engine.log also matches engine.TIME.log."""
     pattern = "!engine.log" if has_trigger else "!engine*.log"
@@ -46,12 +48,12 @@ def check_rotation_by_age(testbed, first_input, later_input):
                   f"after ten hours, the spool has {os.listdir(spool)}")
 
 
-@expect_failure()
+@pytest.mark.parametrize("has_trigger", [False, True])
 def test_idle_log_is_rotated_after_an_hour(testbed, has_trigger):
     check_rotation_by_age(testbed, b"line\n", b"" if has_trigger else b"line\n")
 
 
-@expect_failure()
+@pytest.mark.parametrize("has_trigger", [False, True])
 def test_log_without_line_feeds_is_rotated_after_an_hour(testbed, has_trigger):
     record = b"frame\r" if has_trigger else b"frame\n"
     check_rotation_by_age(testbed, record, record)

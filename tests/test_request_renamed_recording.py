@@ -1,12 +1,14 @@
 """A request for a recording that its writer renames after the close."""
 
+import pytest
+
 from harness import open_route
 from harness.agents import Agent
 from harness.testbed import DEFAULT_TRUCK
-from test_expected_failures import check_promise, expect_failure
+from test_expected_failures import check_promise
 
 
-@expect_failure()
+@pytest.mark.parametrize("has_trigger", [False, True])
 def test_request_saves_a_recording_that_is_renamed_at_its_end(testbed, has_trigger):
     """F15: the request covers the file that matched at its arrival, and waits for its writer."""
     agent = Agent(open_route(testbed), '[[rule]]\npattern = "*"\non_request = true\n')

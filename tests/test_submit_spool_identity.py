@@ -6,11 +6,11 @@ import pytest
 
 from harness import open_route
 from harness.agents import Agent
-from test_expected_failures import check_promise, expect_failure
+from test_expected_failures import check_promise
 
 
 @pytest.mark.privileged
-@expect_failure()
+@pytest.mark.parametrize("has_trigger", [False, True])
 def test_submit_keeps_a_file_that_the_agent_cannot_see(testbed, has_trigger):
     """D1: a container has the agent's state directory, but its own directory at the spool path."""
     agent = Agent(open_route(testbed))

@@ -9,4 +9,4 @@ relies on that timeout. `submit --timeout` and `AgentClient` use the same call.
 
 **Test.** `test_drain_ends_at_its_timeout_if_the_agent_does_not_answer` in `tests/test_drain_results.py`, an expected failure.
 
-Open.
+**Fix.** A call waits until the deadline, but at least 3 s.

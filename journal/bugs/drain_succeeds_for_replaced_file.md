@@ -10,4 +10,4 @@ leaves unsaved counts as saved. A fix that records only the agent's own drops (`
 
 **Test.** `test_drain_waits_for_a_file_that_is_compressed_meanwhile` in `tests/test_drain_results.py`, an expected failure.
 
-Open.
+**Fix.** Such a file is `deleted`. See [the design](../waiter-identities.md).

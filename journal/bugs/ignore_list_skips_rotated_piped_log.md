@@ -11,4 +11,4 @@ apply.
 
 **Test.** `test_negated_ignore_pattern_covers_the_rotated_parts` in `tests/test_piped_log_parts.py`, an expected failure.
 
-Open.
+**Fix.** A negated pattern also matches the parts of its log. Other patterns do not, so no file becomes ignored.

@@ -11,4 +11,4 @@ followed log keeps its match through `logs`.
 
 **Test.** `test_request_saves_a_recording_that_is_renamed_at_its_end` in `tests/test_request_renamed_recording.py`, an expected failure.
 
-Open.
+**Fix.** A file that was open at the request keeps its match under any name.

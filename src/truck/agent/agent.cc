@@ -268,7 +268,8 @@ class SpoolAgent final : public Agent {
             .run_time = now - run_time_origin_,
             .is_confirmed = clock_.has_server_time(now),
             .uptime = now.time_since_epoch() + suspended_time,
-            .steps = get_truck_state().clock_steps};
+            .steps = get_truck_state().clock_steps,
+            .earliest_time = std::chrono::seconds(clock_.get_lower_bound(now))};
   }
 
   tls::UnixTime estimate_unix_seconds() {

@@ -32,13 +32,6 @@ FileState get_settling_state(const QueuedFile& file, TimePoint now) {
              : FileState::kSettling;
 }
 
-// A program that copies a file gives it the old modification time before it renames it.
-FileStat get_dated_stat(FileStat stat, bool is_temporary) {
-  if (is_temporary)
-    stat.modification_time_ns = std::max(stat.modification_time_ns, stat.change_time_ns);
-  return stat;
-}
-
 bool is_same_entry(const Backlog::Entry& entry, const FileStat& stat) {
   // A failed removal moves the change time, and each append to a failed log its size.
   if (entry.state == FileState::kRetained) return is_unmodified(stat, entry.file.stat);
@@ -178,6 +171,9 @@ void Pipeline::request_full_update() {
 }
 
 void Pipeline::handle_scan_start() {
+  const ClockReading clock = read_clocks_();
+  scan_start_date_ =
+      clock.unix_seconds ? std::chrono::seconds(*clock.unix_seconds) : clock.earliest_time;
   unclaimed_records_ = context_.instances.list_unclaimed_records();
   needs_record_cleanup_ = false;
   format1_change_time_ns_.reset();
@@ -196,18 +192,21 @@ void Pipeline::handle_observation(const std::string& path, const std::optional<F
 
 QueuedFile Pipeline::make_queued_file(const std::string& path, const FileStat& stat,
                                       const Rule& rule) const {
+  const control::Submission* submission = find_submission(context_.store.get_state(), path, stat);
   const bool is_temporary =
-      find_submission(context_.store.get_state(), path, stat) == nullptr &&
+      submission == nullptr &&
       std::ranges::any_of(context_.config.spool.temporary_patterns,
                           [&](const auto& pattern) { return pattern.matches_file(path); });
   QueuedFile file{
       .stat = stat,
       .rule = &rule,
       .observation_time = context_.now,
+      // No date shows that a writer has abandoned a temporary file: a copy keeps an old one.
       .modification_time =
-          context_.now - compute_system_age(get_dated_stat(stat, is_temporary), read_clocks_()),
+          context_.now - (is_temporary ? Duration{} : compute_system_age(stat, read_clocks_())),
       .settle_time = std::max(rule.settle_time, is_temporary ? kLongSettleTime : Duration{}),
       .volume_id = rule.follows ? 0 : context_.volumes.find_volume_id(path),
+      .source_birth_time_ns = submission != nullptr ? submission->birth_time_ns : 0,
       .is_temporary = is_temporary};
   file.is_requested = inventory_.is_requested(path, file);
   return file;
@@ -269,13 +268,19 @@ void Pipeline::refresh_entry(const std::string& path, const Backlog::Entry& entr
 }
 
 void Pipeline::apply_age(const std::string& path, QueuedFile& file) {
-  if (!file.rule->deadline && !file.is_temporary) return;
-  const TimePoint time =
-      context_.now - compute_persistent_age(context_.store, path,
-                                            get_dated_stat(file.stat, file.is_temporary),
-                                            read_clocks_());
-  if (file.is_temporary) file.modification_time = std::min(file.modification_time, time);
-  if (file.rule->deadline) file.deadline = std::min(file.deadline, time + *file.rule->deadline);
+  StateStore& store = context_.store;
+  if (file.rule->deadline) {
+    const Duration age = compute_persistent_age(store, path, file.stat, read_clocks_());
+    file.deadline = std::min(file.deadline, context_.now - age + *file.rule->deadline);
+  }
+  if (file.is_temporary) {
+    const Duration idle_time = compute_idle_time(store, path, file.stat, read_clocks_());
+    file.modification_time = std::min(file.modification_time, context_.now - idle_time);
+  }
+  if (file.rule->is_expendable) {
+    file.discovery_time_ns =
+        find_discovery_time_ns(store, path, file.stat, read_clocks_(), scan_start_date_);
+  }
 }
 
 void Pipeline::handle_scan_end(const ScanResult& result) {
@@ -347,7 +352,9 @@ void Pipeline::forget_vanished_files(const ScanResult& scan) {
 void Pipeline::handle_saved_file(const Transfer& transfer, const upload::Seal& seal) {
   spdlog::info("saved {:?} size={} sha256={}", transfer.get_name(), seal.size, to_hex(seal.sha256));
   inventory_.handle_saved_file(transfer);
-  submissions_.handle_saved_file(transfer.get_path(), transfer.get_file().stat);
+  drains_.handle_saved_file(transfer);
+  if (transfer.get_name() == transfer.get_path() && transfer.get_generation() == nullptr)
+    submissions_.handle_saved_file(transfer.get_path(), transfer.get_file().stat);
   ++saved_file_count_;
   saved_bytes_ += seal.size;
   writer_deadline_ = kNever;

@@ -126,6 +126,8 @@ class Pipeline final : public Task,
 
   std::optional<ScanResult> last_scan_;
   std::vector<std::uint64_t> unclaimed_records_;  // At the start of the latest scan.
+  // Since 1970. The files of one scan share it, so that their own dates order them.
+  Duration scan_start_date_{};
   bool needs_record_cleanup_ = false;
   bool has_cleaned_up_records_ = false;
   std::optional<std::int64_t> format1_change_time_ns_;  // The highest in the running scan.

@@ -80,11 +80,27 @@ void Pipeline::forget_missing_submissions(const ScanResult& scan) {
 }
 
 Expected<LocalReply> Pipeline::answer_request(const control::PathQuery& query) {
-  return check_submitted_path(query.path, 0).map([] { return LocalReply{}; });
+  HAUL_TRY(check_submitted_path(query.path, 0));
+  if (get_space().inode == 0)
+    return make_error(ErrorCause::kUnavailable, "the agent has not read its spool directory yet");
+  return LocalReply{.spool_device = get_space().device, .spool_inode = get_space().inode};
 }
 
 Expected<LocalReply> Pipeline::answer_request(const control::Submission& submission) {
   HAUL_TRY(check_submitted_path(submission.path, submission.id));
+  // The move would pass for a rotation, after which a log keeps its name.
+  const FileStat source{.device = submission.device,
+                        .inode = submission.inode,
+                        .birth_time_ns = submission.birth_time_ns};
+  for (const Transfer* transfer : dispatcher_.list_transfers()) {
+    const Generation* log = transfer->get_generation();
+    if (log != nullptr && (log->state.source || log->is_opening) &&
+        is_same_file(log->state.version.stat, source)) {
+      return make_error(ErrorCause::kInvalidArgument,
+                        "the agent follows this file as the log {:?}; submit a copy of it",
+                        transfer->get_name());
+    }
+  }
   return submissions_.add_submission(context_.now, submission).map([] { return LocalReply{}; });
 }
 

@@ -23,8 +23,12 @@ struct Submission {
   std::int64_t modification_time_ns = 0;
   upload::Labels labels;
   std::optional<std::uint8_t> priority;
+  // Of the submitted file, and not of its copy in the spool; 0 if unknown.
+  std::int64_t birth_time_ns = 0;
+  std::uint64_t device = 0;
+  std::uint64_t inode = 0;
 
-  HAUL_FIELDS(id, path, size, modification_time_ns, labels, priority)
+  HAUL_FIELDS(id, path, size, modification_time_ns, labels, priority, birth_time_ns, device, inode)
   bool operator==(const Submission&) const = default;
 };
 
@@ -57,6 +61,8 @@ struct DrainQuery {
 
 using LocalRequest = std::variant<PathQuery, Submission, MoveResult, SubmissionQuery, DrainQuery>;
 
+inline constexpr std::string_view kDeletedCause = "deleted";
+
 struct UnsavedFile {
   std::string path;
   std::string cause;  // See "Power-off" in docs/agent.md.
@@ -69,8 +75,9 @@ struct DrainStatus {
   std::uint64_t pending_count = 0;
   std::uint64_t blocked_count = 0;  // The rules, a quota or a pause keep them from being sent.
   std::uint64_t on_request_count = 0;
-  std::vector<UnsavedFile> files;  // The first few for each cause.
-  HAUL_FIELDS(is_scanned, pending_count, blocked_count, on_request_count, files)
+  std::vector<UnsavedFile> files;   // The first few for each cause.
+  std::uint64_t deleted_count = 0;  // Of the blocked ones: they have left the spool unsaved.
+  HAUL_FIELDS(is_scanned, pending_count, blocked_count, on_request_count, files, deleted_count)
 };
 
 struct LocalReply {
@@ -86,8 +93,13 @@ struct LocalReply {
 
   DrainStatus drain;
 
+  // They belong to the first group, and identify the spool directory. Both are 0 from release
+  // 0.3.0.
+  std::uint64_t spool_device = 0;
+  std::uint64_t spool_inode = 0;
+
   HAUL_FIELDS(error_cause, error_message, spool_directory, user_id, group_id, is_saved, blocked_by,
-              drain)
+              drain, spool_device, spool_inode)
 };
 
 }  // namespace haul::control

@@ -26,7 +26,9 @@ struct UnsavedFiles {
   std::uint64_t byte_count = 0;
   std::uint64_t caught_up_count = 0;
   bool has_waiting_file = false;
+  bool exceeds_selection = false;
   std::set<std::uint64_t> log_numbers;
+  std::set<std::uint64_t> path_hashes;                        // See FileSelection::update_file().
   std::map<std::uint64_t, std::uint64_t> volume_file_counts;  // By volume id.
   std::multimap<std::int64_t, FileIdentity> open_files;       // By modification time.
 
@@ -128,9 +130,14 @@ bool is_match(const RequestRecord& record, const SpoolFileView& file, const Cloc
   if (file.log_number &&
       std::ranges::binary_search(record.logs, *file.log_number, {}, &SelectedLog::number))
     return true;
-  return (has_matching_dates(record, file, clocks) || has_open_file(record, file)) &&
-         (matches_request(record, file.path) ||
-          (file.name != file.path && matches_request(record, file.name)));
+  // A recorder may give its file any name when it ends.
+  const bool was_open = has_open_file(record, file);
+  if (!was_open && !matches_request(record, file.path) &&
+      (file.name == file.path || !matches_request(record, file.name)))
+    return false;
+  const bool may_be_selected = !record.selection.is_fixed || file.log_number;
+  return (may_be_selected && (was_open || has_matching_dates(record, file, clocks))) ||
+         record.selection.find_file(file) != nullptr;
 }
 
 void inherit_progress(RequestRecord& record, const upload::RequestReport& progress) {
@@ -175,7 +182,17 @@ bool update_log(RequestRecord& record, std::uint64_t number, const SpoolFileView
   return log->has_reached_target;
 }
 
-void count_file(RequestRecord& record, const SpoolFileView& file, UnsavedFiles& files) {
+void count_file(RequestRecord& record, const SpoolFileView& file, bool is_complete,
+                UnsavedFiles& files) {
+  if (file.log_number) {
+    // It has been an ordinary file until its first read.
+    const SelectedFile* entry = record.selection.find_file(file);
+    if (entry != nullptr && !files.path_hashes.contains(entry->path_hash))
+      record.selection.remove_file(file, record.arrival_system_time_ns);
+  } else {
+    files.exceeds_selection |= !record.selection.update_file(file, record.arrival_system_time_ns,
+                                                             is_complete, files.path_hashes);
+  }
   files.add_file(file, file.log_number && update_log(record, *file.log_number, file));
   if (file.log_number) files.log_numbers.insert(*file.log_number);
   if (file.volume_id != 0) ++files.volume_file_counts[file.volume_id];
@@ -201,7 +218,7 @@ void update_open_files(RequestRecord& record, const UnsavedFiles& files, bool is
 void count_missing_logs(RequestRecord& record, const UnsavedFiles& files) {
   std::erase_if(record.logs, [&](const SelectedLog& log) {
     if (files.log_numbers.contains(log.number)) return false;
-    ++(log.has_reached_target ? record.saved_file_count : record.lost_log_count);
+    ++(log.has_reached_target ? record.saved_file_count : record.lost_file_count);
     return true;
   });
 }
@@ -265,7 +282,9 @@ bool RequestTable::record_saved_file(const SpoolFileView& file, const Clocks& cl
     const bool is_selected = log != record.logs.end();
     // Without a capture, a truncation can cut a log below the requested bytes.
     const bool is_cut = is_selected && !log->has_reached_target && file.size < log->target_size;
-    ++(is_cut ? record.lost_log_count : record.saved_file_count);
+    const bool is_overwritten =
+        !record.selection.remove_file(file, record.arrival_system_time_ns) && !file.log_number;
+    ++(is_cut || is_overwritten ? record.lost_file_count : record.saved_file_count);
     record.saved_bytes += file.size;
     if (is_selected) record.logs.erase(log);
     std::erase(record.open_files, get_identity(file));
@@ -296,7 +315,7 @@ bool RequestTable::update_progress(const SpoolWalker& walker, bool is_complete,
   walker([&](const SpoolFileView& file) {
     for (std::size_t index = 0; file.is_requested && index < totals.size(); ++index) {
       if (state_.records[index].is_open() && is_match(state_.records[index], file, clocks))
-        count_file(state_.records[index], file, totals[index]);
+        count_file(state_.records[index], file, is_complete, totals[index]);
     }
   });
   bool has_ended = false;
@@ -307,7 +326,7 @@ bool RequestTable::update_progress(const SpoolWalker& walker, bool is_complete,
     const std::uint64_t absent_count = update_volumes(record, files, unread_directories);
     if (absent_count > 0) {
       record.matched_file_count =
-          std::max(record.matched_file_count, record.saved_file_count + record.lost_log_count +
+          std::max(record.matched_file_count, record.saved_file_count + record.lost_file_count +
                                                   files.file_count + absent_count);
     }
     const bool is_final =
@@ -316,12 +335,20 @@ bool RequestTable::update_progress(const SpoolWalker& walker, bool is_complete,
           return waits_for_directory(record, files, directory);
         });
     update_open_files(record, files, is_final);
+    const bool may_lack_files = std::ranges::any_of(
+        unread_directories,
+        [&](const UnreadDirectory& directory) { return may_have_unseen_match(record, directory); });
+    record.selection.is_fixed |= is_final && !may_lack_files && !files.exceeds_selection;
     if (is_final) count_missing_logs(record, files);
+    const bool has_last_count = is_final && !files.has_waiting_file;
+    if (has_last_count)
+      record.lost_file_count += record.selection.count_missing_files(files.path_hashes);
     record.matched_file_count =
         std::max(record.matched_file_count,
-                 record.saved_file_count + record.lost_log_count + files.file_count);
+                 record.saved_file_count + record.lost_file_count + files.file_count);
     record.matched_bytes = std::max(record.matched_bytes, record.saved_bytes + files.byte_count);
-    if (!is_final || files.has_waiting_file) continue;
+    if (!has_last_count) continue;
+    record.selection = {};
     record.logs.clear();
     record.open_files.clear();
     record.volumes.clear();

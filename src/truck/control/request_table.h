@@ -4,7 +4,7 @@
 #include "base/path_pattern.h"
 #include "base/tagged_codec.h"
 #include "base/time.h"
-#include "truck/control/spool_file.h"
+#include "truck/control/file_selection.h"
 #include "upload/protocol/truck_report.h"
 
 namespace haul::control {
@@ -81,11 +81,13 @@ struct RequestRecord {
   // Both stay matched, whatever their dates become.
   std::vector<SelectedLog> logs;  // Ordered by number.
   std::vector<FileIdentity> open_files;
-  std::uint64_t lost_log_count = 0;  // They have ended below their target.
+  // Logs that have ended below their target, and files that were overwritten before their upload.
+  std::uint64_t lost_file_count = 0;
   // Keeps the files of another card from replacing those of an absent one in the counts.
   std::vector<VolumeProgress> volumes;
   bool has_named_file = false;  // It has matched a file whose path is the text of its pattern.
   bool is_inherited = false;    // Its first counts are those that another state has reported.
+  FileSelection selection;
   mutable PatternCache pattern_cache;
 
   // Matches nothing if the request is from release 0.2, and its pattern is now refused.
@@ -94,7 +96,7 @@ struct RequestRecord {
 
   HAUL_FIELDS(request, arrival_system_time_ns, arrival_run_time_ns, is_listed, is_done,
               saved_file_count, saved_bytes, matched_file_count, matched_bytes, arrival_bound_ns,
-              logs, open_files, lost_log_count, volumes, has_named_file, is_inherited)
+              logs, open_files, lost_file_count, volumes, has_named_file, is_inherited, selection)
   bool operator==(const RequestRecord&) const = default;
 };
 

@@ -37,6 +37,7 @@ struct SpoolFileView {
   std::int64_t recording_start_ns = 0;  // From upload::find_recording_start().
   bool has_writer = false;              // Its recording continues, whatever its modification time.
   std::uint64_t volume_id = 0;  // On which it was found; 0 if unknown, and for a followed log.
+  bool may_change = true;       // False once it is known to be closed and settled.
 };
 
 using FileVisitor = std::function<void(const SpoolFileView& file)>;

@@ -1,5 +1,7 @@
 #include "truck/local/agent_calls.h"
 
+#include <sys/stat.h>
+
 #include <thread>
 
 #include "base/plural.h"
@@ -19,6 +21,8 @@ constexpr Duration kPollInterval = 50ms;
 constexpr Duration kPollIntervalPerFile = 10us;
 // An earlier file of the name may be saved, and about to be removed.
 constexpr Duration kMinNameWaitTime = 3s;
+// For the reply to the last call before a deadline.
+constexpr Duration kMinCallTimeout = 3s;
 // For an agent that restarts during a wait.
 constexpr Duration kAgentTimeout = 60s;
 
@@ -26,6 +30,21 @@ Clock::time_point compute_deadline(std::optional<Duration> timeout) {
   const Clock::time_point now = Clock::now();
   return timeout && *timeout < Clock::time_point::max() - now ? now + *timeout
                                                               : Clock::time_point::max();
+}
+
+Duration compute_call_timeout(Clock::time_point deadline) {
+  return std::clamp<Duration>(deadline - Clock::now(), kMinCallTimeout, kCallTimeout);
+}
+
+// In a container, the agent's path may lead to another directory.
+Expected<> check_spool_identity(const LocalReply& reply) {
+  struct stat status {};
+  if (reply.spool_inode == 0 || ::stat(reply.spool_directory.c_str(), &status) != 0 ||
+      (status.st_dev == reply.spool_device && status.st_ino == reply.spool_inode))
+    return {};
+  return make_error(ErrorCause::kUnavailable,
+                    "the agent sees another directory at {:?}; mount its spool at that path",
+                    reply.spool_directory);
 }
 
 void sleep_before_poll(Duration interval, Clock::time_point deadline) {
@@ -37,7 +56,8 @@ Expected<LocalReply> send_repeatedly(const std::filesystem::path& state_director
                                      Clock::time_point deadline) {
   deadline = std::min(deadline, Clock::now() + kAgentTimeout);
   while (true) {
-    Expected<LocalReply> reply = send_request(state_directory, request);
+    Expected<LocalReply> reply =
+        send_request(state_directory, request, compute_call_timeout(deadline));
     if (reply || Clock::now() >= deadline) return reply.and_then(check_reply);
     sleep_before_poll(kPollInterval, deadline);
   }
@@ -46,9 +66,10 @@ Expected<LocalReply> send_repeatedly(const std::filesystem::path& state_director
 // `is_name_taken` is set if a later attempt may succeed for that reason.
 Expected<> attempt_submission(const std::filesystem::path& state_directory,
                               const std::filesystem::path& source_path,
-                              control::Submission submission, bool& is_name_taken) {
-  const Expected<LocalReply> reply =
-      send_request(state_directory, control::PathQuery{submission.path});
+                              control::Submission submission, Clock::time_point deadline,
+                              bool& is_name_taken) {
+  const Expected<LocalReply> reply = send_request(
+      state_directory, control::PathQuery{submission.path}, compute_call_timeout(deadline));
   HAUL_TRY(reply);
   is_name_taken = reply->error_cause == ErrorCause::kUnavailable;
   // An invalid name may lead out of the spool, to the source itself.
@@ -61,9 +82,14 @@ Expected<> attempt_submission(const std::filesystem::path& state_directory,
                       source_path.native());
   }
   HAUL_TRY(check_reply(*reply));
+  HAUL_TRY(check_spool_identity(*reply));
   bool is_moved = false;
   bool has_agent = true;
-  const auto announce = [&](const upload::FileStat& stat) -> Expected<> {
+  const auto announce = [&](const upload::FileStat& source_stat,
+                            const upload::FileStat& stat) -> Expected<> {
+    submission.birth_time_ns = source_stat.birth_time_ns;
+    submission.device = source_stat.device;
+    submission.inode = source_stat.inode;
     submission.size = stat.size;
     submission.modification_time_ns = stat.modification_time_ns;
     const Expected<LocalReply> answer = send_request(state_directory, submission);
@@ -100,6 +126,14 @@ Expected<> wait_until_saved(const std::filesystem::path& state_directory,
   }
 }
 
+// A reload or a restart of the agent starts its drain again, without the files that were deleted.
+void add_deleted_files(const control::DrainStatus& earlier, control::DrainStatus& status) {
+  status.deleted_count += earlier.deleted_count;
+  status.blocked_count += earlier.deleted_count;
+  std::ranges::copy_if(earlier.files, std::back_inserter(status.files),
+                       [](const auto& file) { return file.cause == control::kDeletedCause; });
+}
+
 }  // namespace
 
 Expected<> submit_file(const std::filesystem::path& state_directory, const SubmitRequest& request) {
@@ -116,7 +150,7 @@ Expected<> submit_file(const std::filesystem::path& state_directory, const Submi
   while (true) {
     bool is_name_taken = false;
     Expected<> result =
-        attempt_submission(state_directory, request.path, submission, is_name_taken);
+        attempt_submission(state_directory, request.path, submission, deadline, is_name_taken);
     if (result) break;
     if (!is_name_taken) return result;
     if (Clock::now() >= name_deadline)
@@ -132,10 +166,17 @@ Expected<control::DrainStatus> wait_for_drain(const std::filesystem::path& state
                                               std::optional<Duration> timeout) {
   const Clock::time_point deadline = compute_deadline(timeout);
   const control::DrainQuery query{SecureRandom().draw_u64()};
-  for (auto reply = send_request(state_directory, query).and_then(check_reply);;
-       reply = send_repeatedly(state_directory, query, deadline)) {
+  control::DrainStatus previous_status;
+  control::DrainStatus earlier_status;  // The last one before a restart.
+  for (auto reply = send_request(state_directory, query, compute_call_timeout(deadline))
+                        .and_then(check_reply);
+       ; reply = send_repeatedly(state_directory, query, deadline)) {
     HAUL_TRY(reply);
-    const control::DrainStatus& status = reply->drain;
+    control::DrainStatus& status = reply->drain;
+    // Each start begins with a reply that lacks the scan.
+    if (!status.is_scanned && previous_status.is_scanned) earlier_status = previous_status;
+    add_deleted_files(earlier_status, status);
+    previous_status = status;
     if ((status.is_scanned && status.pending_count == 0) || Clock::now() >= deadline) return status;
     const std::uint64_t file_count =
         status.pending_count + status.blocked_count + status.on_request_count;
@@ -151,6 +192,10 @@ Expected<> check_drain_result(const control::DrainStatus& status) {
   if (status.pending_count > 0) {
     return make_error(ErrorCause::kTimeout, "{} files were unsaved at the timeout",
                       status.pending_count + status.blocked_count);
+  }
+  if (status.deleted_count > 0) {
+    return make_error(ErrorCause::kUnavailable, "{} left the spool unsaved",
+                      format_noun_count(status.deleted_count, "file"));
   }
   if (status.blocked_count == 0) return {};
   return make_error(ErrorCause::kUnavailable, "the agent may not send {} now; all others are saved",

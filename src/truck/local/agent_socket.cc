@@ -8,9 +8,6 @@
 namespace haul::local {
 namespace {
 
-// Above the time after which the agent gives up a write of its state.
-constexpr timeval kCallTimeout{.tv_sec = 50};
-
 // A program that uses the library may handle signals.
 ssize_t repeat_if_interrupted(const auto& call) {
   while (true) {
@@ -28,15 +25,16 @@ sockaddr_un make_socket_address(int state_directory) {
 }
 
 Expected<Buffer> exchange_message(const std::filesystem::path& state_directory,
-                                  ControlCommand command, Bytes payload) {
+                                  ControlCommand command, Bytes payload, Duration timeout) {
   const FileDescriptor directory(::open(state_directory.c_str(), O_PATH | O_DIRECTORY | O_CLOEXEC));
   if (!directory.is_valid()) {
     return make_system_error(ErrorCause::kInvalidArgument, "cannot open the state directory {:?}",
                              state_directory.string());
   }
   const FileDescriptor socket(::socket(AF_UNIX, SOCK_SEQPACKET | SOCK_CLOEXEC, 0));
+  const timeval socket_timeout{.tv_sec = timeout / 1s, .tv_usec = timeout % 1s / 1us};
   for (const int option : {SO_SNDTIMEO, SO_RCVTIMEO})
-    ::setsockopt(socket.get(), SOL_SOCKET, option, &kCallTimeout, sizeof(kCallTimeout));
+    ::setsockopt(socket.get(), SOL_SOCKET, option, &socket_timeout, sizeof(socket_timeout));
   const sockaddr_un address = make_socket_address(directory.get());
   Buffer request(1 + payload.size(), static_cast<std::uint8_t>(command));
   std::ranges::copy(payload, request.begin() + 1);
@@ -62,9 +60,9 @@ Expected<Buffer> exchange_message(const std::filesystem::path& state_directory,
 }
 
 Expected<control::LocalReply> send_request(const std::filesystem::path& state_directory,
-                                           const control::LocalRequest& request) {
-  const Expected<Buffer> message =
-      exchange_message(state_directory, ControlCommand::kLocalRequest, encode_tagged(request));
+                                           const control::LocalRequest& request, Duration timeout) {
+  const Expected<Buffer> message = exchange_message(state_directory, ControlCommand::kLocalRequest,
+                                                    encode_tagged(request), timeout);
   HAUL_TRY(message);
   if (auto reply = decode_tagged<control::LocalReply>(Bytes(*message))) return std::move(*reply);
   return make_error(ErrorCause::kProtocolViolation, "the agent's reply is malformed");

@@ -122,14 +122,16 @@ Expected<FileStat> copy_content(const OpenFile& source, const std::string& sourc
   return read_stat(copy, source_name);
 }
 
-// Returns false if `old_path` is on another mount.
-Expected<bool> rename_into_spool(int old_directory, const std::string& old_path,
+// Returns false if only a copy can move it: it is on another mount, or its file system cannot
+// rename it without a race with the program that uses `old_path`.
+Expected<bool> rename_into_spool(int old_directory, const std::string& old_path, bool is_private,
                                  const FileDescriptor& directory, const std::string& path) {
   const std::string base_name = std::filesystem::path(path).filename();
-  if (::renameat2(old_directory, old_path.c_str(), directory.get(), base_name.c_str(),
-                  RENAME_NOREPLACE) == 0)
+  if (is_private ? upload::rename_private_file(old_directory, old_path, directory.get(), base_name)
+                 : ::renameat2(old_directory, old_path.c_str(), directory.get(), base_name.c_str(),
+                               RENAME_NOREPLACE) == 0)
     return true;
-  if (errno == EXDEV) return false;
+  if (errno == EXDEV || (errno == EINVAL && !is_private)) return false;
   if (errno == EEXIST)
     return make_error(ErrorCause::kUnavailable, "the spool still has a file {:?}", path);
   return make_file_error("move the file to", path);
@@ -143,9 +145,12 @@ Expected<> copy_into_spool(const OpenFile& source, const std::string& source_nam
   HAUL_TRY(copy);
   grant_access(*copy, target, S_IRGRP | S_IWGRP);
   const Expected<bool> is_renamed =
-      copy_content(source, source_name, *copy).and_then(announce).and_then([&] {
-        return rename_into_spool(directory.get(), staged_name, directory, target.path);
-      });
+      copy_content(source, source_name, *copy)
+          .and_then(std::bind_front(announce, source.stat))
+          .and_then([&] {
+            return rename_into_spool(directory.get(), staged_name, /*is_private=*/true, directory,
+                                     target.path);
+          });
   if (is_renamed == true) return {};
   ::unlinkat(directory.get(), staged_name.c_str(), 0);
   return make_unexpected(is_renamed ? Error{ErrorCause::kFailed, "the copy is on another mount"}
@@ -167,9 +172,9 @@ Expected<> remove_source(const OpenFile& source, const std::filesystem::path& pa
   const std::filesystem::path private_path =
       path.parent_path() / fmt::format(".haul-submitted-{}-{}", ::getpid(), source.stat.inode);
   const bool is_renamed = ::rename(path.c_str(), private_path.c_str()) == 0;
-  if (is_renamed && (is_source(private_path) ? ::unlink(private_path.c_str())
-                                             : ::renameat2(AT_FDCWD, private_path.c_str(), AT_FDCWD,
-                                                           path.c_str(), RENAME_NOREPLACE)) == 0)
+  if (is_renamed && (is_source(private_path)
+                         ? ::unlink(private_path.c_str()) == 0
+                         : upload::rename_private_file(AT_FDCWD, private_path, AT_FDCWD, path)))
     return {};
   return make_system_error(ErrorCause::kFailed, "the spool has the file, but {:?} remains",
                            (is_renamed ? private_path : path).native());
@@ -189,8 +194,9 @@ Expected<> move_file(const std::filesystem::path& source_path, const MoveTarget&
       ::fstat(directory->get(), &status) == 0 && status.st_dev == source->stat.device) {
     grant_access(source->descriptor, target, S_IRGRP);
     if (::fsync(source->descriptor.get()) != 0) return make_file_error("sync", path);
-    HAUL_TRY(announce(source->stat));
-    const Expected<bool> is_renamed = rename_into_spool(AT_FDCWD, path, *directory, target.path);
+    HAUL_TRY(announce(source->stat, source->stat));
+    const Expected<bool> is_renamed =
+        rename_into_spool(AT_FDCWD, path, /*is_private=*/false, *directory, target.path);
     HAUL_TRY(is_renamed);
     is_moved = *is_renamed;
   }

@@ -18,7 +18,8 @@ struct MoveTarget {
 };
 
 // Runs just before the file appears in the spool with `stat`. An error prevents that.
-using MoveAnnouncer = std::function<Expected<>(const upload::FileStat& stat)>;
+using MoveAnnouncer =
+    std::function<Expected<>(const upload::FileStat& source_stat, const upload::FileStat& stat)>;
 
 // Durable once it succeeds. It replaces no file, and fails with kUnavailable if the path is taken.
 // `is_moved` is set once the spool has the file, even if a later step fails.

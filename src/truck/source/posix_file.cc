@@ -64,4 +64,18 @@ Expected<std::size_t> read_at(const FileDescriptor& file, std::uint64_t offset, 
   return total;
 }
 
+bool rename_private_file(int old_directory, const std::string& old_path, int new_directory,
+                         const std::string& new_path) {
+  const auto call = [&](auto system_call, unsigned flags) {
+    return system_call(old_directory, old_path.c_str(), new_directory, new_path.c_str(), flags) ==
+           0;
+  };
+  if (call(::renameat2, RENAME_NOREPLACE)) return true;
+  if (errno != EINVAL) return false;
+  if (call(::linkat, 0)) return ::unlinkat(old_directory, old_path.c_str(), 0) == 0;
+  // A file system without hard links, such as exFAT through FUSE, has no atomic way.
+  if (::faccessat(new_directory, new_path.c_str(), F_OK, AT_SYMLINK_NOFOLLOW) == 0) errno = EEXIST;
+  return errno == ENOENT && call(::renameat2, 0);
+}
+
 }  // namespace haul::upload

@@ -17,6 +17,11 @@ tl::unexpected<Error> make_file_error(std::string_view operation, const std::str
 Expected<std::optional<FileStat>> read_stat_at(int descriptor, const char* base_name,
                                                const std::string& name);
 
+// Replaces no file, also where RENAME_NOREPLACE is unsupported. No other program may use
+// `old_path`. Sets errno if it fails.
+bool rename_private_file(int old_directory, const std::string& old_path, int new_directory,
+                         const std::string& new_path);
+
 // See ReadableFile::read().
 Expected<std::size_t> read_at(const FileDescriptor& file, std::uint64_t offset, MutableBytes output,
                               const std::string& name);

@@ -2,6 +2,8 @@
 
 #include <algorithm>
 
+#include "base/rotated_name.h"
+
 namespace haul::agent {
 namespace {
 
@@ -21,8 +23,12 @@ Expected<> IgnoreList::add_pattern(std::string_view text, const PatternParser& p
 }
 
 bool IgnoreList::is_ignored(const std::string& path, bool is_directory) const {
+  // The parts of a piped log are uploaded if that log is.
+  const std::optional<std::string> log_path =
+      is_directory || entries_.empty() ? std::nullopt : remove_rotation_time(path);
   const auto match = std::find_if(entries_.rbegin(), entries_.rend(), [&](const Entry& entry) {
-    return entry.pattern.matches_entry(path, is_directory);
+    return entry.pattern.matches_entry(path, is_directory) ||
+           (entry.is_negated && log_path && entry.pattern.matches_entry(*log_path, is_directory));
   });
   return match != entries_.rend() && !match->is_negated;
 }

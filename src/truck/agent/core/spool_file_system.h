@@ -60,6 +60,7 @@ struct SpoolSpace {
   std::uint64_t free_bytes = 0;
   std::uint64_t inode_count = 0;  // 0 if the file system has no such limit.
   std::uint64_t device = 0;       // As in FileStat.
+  std::uint64_t inode = 0;        // Of the spool directory.
 };
 
 struct VolumeIdentity {

@@ -192,11 +192,13 @@ TEST_F(AgentTest, EachHardLinkCompletesOnce) {
       20);
 }
 
-TEST_F(AgentTest, TemporaryFileIsUploadedOnceItIsAnHourOld) {
+TEST_F(AgentTest, TemporaryFileIsUploadedAnHourAfterItsDiscoveryWhateverItsDate) {
   spool_.write_file("clip.part", "last minute");
-  clock_offset_ = 59min;
+  clock_offset_ = 2h;
   start_agent();
-  run_agent(50s);
+  run_agent(30min);
+  agent_->set_config(now_, config_);
+  run_agent(29min + 50s);
   EXPECT_THAT(get_ingest().contents, SizeIs(0));
   EXPECT_EQ(agent_->get_status().backlog_file_count, 0);
   run_until_removed("clip.part");
@@ -308,8 +310,8 @@ TEST_F(AgentTest, RevertedStepOfTheClockStopsNoAging) {
     clock_offset_ = offset;
     run_agent(3s);
   }
-  clock_offset_ = 2h;
-  start_agent();
+  run_agent(59min);
+  EXPECT_TRUE(spool_.has_file("clip.part"));
   run_until_removed("clip.part");
 }
 

@@ -50,21 +50,10 @@ struct Location {
 // Sets errno if it fails. Without RENAME_NOREPLACE, `source` must be a name that no other program
 // uses.
 bool move_file(const Location& source, const Location& target, bool may_replace) {
-  const auto call = [&](auto system_call, unsigned flags) {
-    return system_call(source.directory.get(), source.base_name.c_str(), target.directory.get(),
-                       target.base_name.c_str(), flags) == 0;
-  };
-  if (may_replace) return call(::renameat2, 0);
-  if (call(::renameat2, RENAME_NOREPLACE)) return true;
-  if (errno != EINVAL) return false;
-  if (call(::linkat, 0))
-    return ::unlinkat(source.directory.get(), source.base_name.c_str(), 0) == 0;
-  // A file system without hard links, such as exFAT through FUSE, has no atomic way.
-  if (::faccessat(target.directory.get(), target.base_name.c_str(), F_OK, AT_SYMLINK_NOFOLLOW) ==
-      0) {
-    errno = EEXIST;
-  }
-  return errno == ENOENT && call(::renameat2, 0);
+  return may_replace ? ::renameat(source.directory.get(), source.base_name.c_str(),
+                                  target.directory.get(), target.base_name.c_str()) == 0
+                     : upload::rename_private_file(source.directory.get(), source.base_name,
+                                                   target.directory.get(), target.base_name);
 }
 
 Expected<> write_copy(SpoolFile& file, const FileDescriptor& copy, const std::string& path) {
@@ -211,7 +200,7 @@ class PosixSpool final : public SpoolFileSystem {
       return make_file_error("stat", options_.directory);
     }
     return SpoolSpace{space.f_blocks * space.f_frsize, space.f_bavail * space.f_frsize,
-                      space.f_files, status.st_dev};
+                      space.f_files, status.st_dev, status.st_ino};
   }
 
  private:

@@ -612,9 +612,9 @@ TEST_F(RequestedLogTest, IdleLogIsSentAgainAfterARestoreWithoutARequest) {
 
 TEST_F(RemoteControlTest, RequestWaitsForATemporaryFile) {
   spool_.write_file("a.mp4.part", "video");
-  clock_offset_ = 59min;
-  send_requests({{1, "a.mp4.part"}});
   start_agent();
+  run_agent(59min);
+  send_requests({{1, "a.mp4.part"}});
   ASSERT_TRUE(wait_until_done(2min));
   EXPECT_THAT(report_.requests, ElementsAre(upload::RequestReport{1, 1, 5, 1, true}));
 }

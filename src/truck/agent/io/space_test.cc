@@ -157,5 +157,25 @@ TEST_F(SpaceTest, OldestLogsWithoutACaptureAreDeletedFirst) {
     EXPECT_EQ(spool_.has_file(fmt::format("{}.log", index)), index >= 4) << index;
 }
 
+TEST_F(SpaceTest, FileOfAnUnsetClockIsAsOldAsItsDiscoveryAlsoAfterARestart) {
+  config_.spool.rules.rules = {{.pattern = "*.mp4", .is_expendable = true}};
+  clock_offset_ = std::chrono::seconds(config_.identity.not_before) -
+                  std::chrono::system_clock::now().time_since_epoch();
+  const auto write_clip = [&](const std::string& name, Duration age) {
+    spool_.write_file(name, "content");
+    last_write_time(spool_.directory / name, std::chrono::file_clock::now() + clock_offset_ - age);
+  };
+  write_clip("old.mp4", 7 * 24h);
+  write_clip("undated.mp4", 50 * 365 * 24h);
+  start_agent();
+  run_agent(20min);
+  write_clip("new.mp4", -10min);
+  start_agent();
+  EXPECT_EQ(count_drops(4096), 1U);
+  EXPECT_FALSE(spool_.has_file("old.mp4"));
+  EXPECT_EQ(count_drops(8192), 2U);
+  EXPECT_TRUE(spool_.has_file("new.mp4"));
+}
+
 }  // namespace
 }  // namespace haul::agent

@@ -20,16 +20,14 @@ std::uint64_t count_unsaved_bytes(const Backlog::Entry& entry) {
 // read. An urgent file does not wait for a coarse one.
 std::int64_t QueuedFile::find_recording_start_ns() const {
   return upload::find_recording_start(
-      {stat.birth_time_ns, stat.modification_time_ns, rule->segment_duration, rule->follows});
+      {source_birth_time_ns != 0 ? source_birth_time_ns : stat.birth_time_ns,
+       stat.modification_time_ns, rule->segment_duration, rule->follows});
 }
 
 TimePoint compute_ready_time(const QueuedFile& file) {
   const Duration granularity =
       std::min(get_timestamp_granularity(file.stat), file.settle_time + kFineGranularity);
-  // FAT has no change time that would reveal a copy with an old date.
-  const Duration min_observation = file.is_temporary ? kDefaultSettleTime : Duration{};
-  return std::max(file.modification_time + file.settle_time,
-                  file.observation_time + std::max(granularity, min_observation));
+  return std::max(file.modification_time + file.settle_time, file.observation_time + granularity);
 }
 
 bool Backlog::QueueOrder::operator()(Entries::iterator left, Entries::iterator right) const {

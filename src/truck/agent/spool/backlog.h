@@ -23,6 +23,9 @@ struct QueuedFile {
   Duration settle_time{};
   TimePoint deadline = kNever;  // Of the link policy.
   std::uint64_t volume_id = 0;  // See control::SpoolFileView.
+  // Replaces an implausible date in the order of deletions; see find_discovery_time_ns().
+  std::int64_t discovery_time_ns = 0;
+  std::int64_t source_birth_time_ns = 0;  // Of the file that a submission has copied, or 0.
   std::uint8_t failure_count = 0;
   bool is_temporary = false;  // See SpoolPolicy::temporary_patterns.
   bool is_original = false;   // It is known not to be the copy of a followed file.

@@ -20,8 +20,7 @@ void WriterProbe::add_file(const std::string& path, const QueuedFile& file) {
   if (file.modification_time < context_.now - kMaxWritePause) return;
   const auto result = results_.find(path);
   if (result != results_.end()) kept_results_.insert(*result);
-  if (result == results_.end() || result->second.has_writer || result->second.stat != file.stat)
-    due_files_[path] = {file.stat, false, file.modification_time};
+  if (may_have_writer(path, file)) due_files_[path] = {file.stat, false, file.modification_time};
 }
 
 void WriterProbe::start_round(TimePoint scan_start_time) {
@@ -59,6 +58,12 @@ bool WriterProbe::has_writer(const std::string& path, const FileStat& stat) cons
   const auto result = results_.find(path);
   return result != results_.end() && result->second.has_writer &&
          result->second.stat.inode == stat.inode;
+}
+
+bool WriterProbe::may_have_writer(const std::string& path, const QueuedFile& file) const {
+  if (file.modification_time < context_.now - kMaxWritePause) return false;
+  const auto result = results_.find(path);
+  return result == results_.end() || result->second.has_writer || result->second.stat != file.stat;
 }
 
 bool WriterProbe::has_covered(TimePoint time) const {

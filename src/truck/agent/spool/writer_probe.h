@@ -25,6 +25,8 @@ class WriterProbe {
   void start_round(TimePoint scan_start_time);
 
   [[nodiscard]] bool has_writer(const std::string& path, const FileStat& stat) const;
+  // False only if the file is known to have no writer.
+  [[nodiscard]] bool may_have_writer(const std::string& path, const QueuedFile& file) const;
   // Whether a writer has been found since the previous call.
   bool take_new_writer() { return std::exchange(has_new_writer_, false); }
   // True once a round has covered a scan that began at or after `time`, or while a round stalls.

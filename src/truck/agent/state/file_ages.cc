@@ -24,6 +24,16 @@ Duration correct_date(Duration date, const ClockReading& clock) {
   return latest_date;
 }
 
+// Null unless it concerns a file with this modification time.
+const FirstObservation* find_observation(const StateStore& store, const std::string& path,
+                                         const FileStat& stat) {
+  const auto& observations = store.get_state().first_observations;
+  const auto entry = observations.find(path);
+  const bool is_recorded = entry != observations.end() &&
+                           entry->second.modification_time_ns == stat.modification_time_ns;
+  return is_recorded ? &entry->second : nullptr;
+}
+
 }  // namespace
 
 Duration compute_system_age(const FileStat& stat, const ClockReading& clock) {
@@ -43,16 +53,14 @@ Duration compute_persistent_age(StateStore& store, const std::string& path, cons
   const Duration time(stat.modification_time_ns);
   const Duration wall_time = std::chrono::seconds(clock.unix_seconds.value_or(0));
   const Duration system_age = compute_system_age(stat, clock);
-  const auto& observations = store.get_state().first_observations;
-  const auto entry = observations.find(path);
-  const bool is_recorded =
-      entry != observations.end() && entry->second.modification_time_ns == time.count();
+  const FirstObservation* stored = find_observation(store, path, stat);
+  const bool is_recorded = stored != nullptr;
   if (!is_recorded && time >= kMinPlausibleTime && time <= wall_time + kClockTolerance &&
       std::chrono::abs(clock.system_time - wall_time) <= kClockTolerance) {
     return system_age;
   }
   FirstObservation observation =
-      is_recorded ? entry->second : FirstObservation{path, time.count(), clock.run_time / 1ms};
+      is_recorded ? *stored : FirstObservation{path, time.count(), clock.run_time / 1ms};
   if (!is_recorded && clock.is_confirmed && clock.system_time < wall_time - kClockTolerance &&
       time <= clock.system_time + kClockTolerance && time >= clock.system_time - clock.uptime) {
     observation.has_slow_date = true;
@@ -64,27 +72,55 @@ Duration compute_persistent_age(StateStore& store, const std::string& path, cons
     const Duration date = std::chrono::seconds(*observation.unix_seconds);
     age = std::max(age, wall_time - (observation.has_slow_date ? date : correct_date(date, clock)));
   }
-  if (!is_recorded || observation != entry->second) store.put_first_observation(observation);
+  if (!is_recorded || observation != *stored) store.put_first_observation(observation);
   return observation.has_slow_date ? age : std::max(age, system_age);
 }
 
 Duration compute_observed_age(StateStore& store, const std::string& path, const FileStat& stat,
                               Duration run_time) {
-  const auto& observations = store.get_state().first_observations;
-  const auto entry = observations.find(path);
-  const bool is_recorded = entry != observations.end() &&
-                           entry->second.modification_time_ns == stat.modification_time_ns;
-  if (is_recorded && entry->second.expiry_start_ms && entry->second.size == stat.size &&
-      entry->second.birth_time_ns == stat.birth_time_ns)
-    return run_time - 1ms * *entry->second.expiry_start_ms;
+  const FirstObservation* stored = find_observation(store, path, stat);
+  const bool is_recorded = stored != nullptr;
+  if (is_recorded && stored->expiry_start_ms && stored->size == stat.size &&
+      stored->birth_time_ns == stat.birth_time_ns)
+    return run_time - 1ms * *stored->expiry_start_ms;
   FirstObservation observation =
-      is_recorded ? entry->second
-                  : FirstObservation{path, stat.modification_time_ns, run_time / 1ms};
+      is_recorded ? *stored : FirstObservation{path, stat.modification_time_ns, run_time / 1ms};
   observation.expiry_start_ms = run_time / 1ms + 1;
+  observation.expiry_start_unix_seconds.reset();
   observation.size = stat.size;
   observation.birth_time_ns = stat.birth_time_ns;
   store.put_first_observation(observation);
   return {};
+}
+
+Duration compute_idle_time(StateStore& store, const std::string& path, const FileStat& stat,
+                           const ClockReading& clock) {
+  const Duration age = compute_observed_age(store, path, stat, clock.run_time);
+  if (!clock.is_confirmed) return age;
+  const Duration now = std::chrono::seconds(clock.unix_seconds.value());
+  FirstObservation observation = store.get_state().first_observations.at(path);
+  if (!observation.expiry_start_unix_seconds) {
+    observation.expiry_start_unix_seconds = (now - age) / 1s + 1;
+    store.put_first_observation(observation);
+  }
+  return std::max(age, now - std::chrono::seconds(*observation.expiry_start_unix_seconds));
+}
+
+std::int64_t find_discovery_time_ns(StateStore& store, const std::string& path,
+                                    const FileStat& stat, const ClockReading& clock,
+                                    Duration scan_time) {
+  const Duration date(stat.modification_time_ns);
+  const FirstObservation* stored = find_observation(store, path, stat);
+  if (stored != nullptr && stored->discovery_time_ns != 0) return stored->discovery_time_ns;
+  const bool is_from_slow_clock = clock.system_time < clock.earliest_time - kClockTolerance &&
+                                  date <= clock.system_time + kClockTolerance &&
+                                  date >= clock.system_time - clock.uptime - kClockTolerance;
+  if (date >= kMinPlausibleTime && !is_from_slow_clock) return 0;
+  FirstObservation observation =
+      stored != nullptr ? *stored : FirstObservation{path, date.count(), clock.run_time / 1ms};
+  observation.discovery_time_ns = scan_time.count();
+  store.put_first_observation(observation);
+  return observation.discovery_time_ns;
 }
 
 }  // namespace haul::agent

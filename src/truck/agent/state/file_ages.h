@@ -14,6 +14,7 @@ struct ClockReading {
   bool is_confirmed = false;                 // `unix_seconds` comes from a server.
   Duration uptime{};
   std::span<const ClockStep> steps;  // Valid until the next reading.
+  Duration earliest_time{};          // Since 1970. The true time is no earlier.
 };
 
 // By the system clock, without the steps that it is known to have made. Zero if the file's date
@@ -28,5 +29,15 @@ Duration compute_persistent_age(StateStore& store, const std::string& path, cons
 // The run time since the first call for this version of the file. No date or clock affects it.
 Duration compute_observed_age(StateStore& store, const std::string& path, const FileStat& stat,
                               Duration run_time);
+
+// The same, with the time between runs if servers have told it.
+Duration compute_idle_time(StateStore& store, const std::string& path, const FileStat& stat,
+                           const ClockReading& clock);
+
+// For a file whose date comes from an unset or slow clock, the stored `scan_time` of the first
+// call. Otherwise 0. Times are since 1970.
+std::int64_t find_discovery_time_ns(StateStore& store, const std::string& path,
+                                    const FileStat& stat, const ClockReading& clock,
+                                    Duration scan_time);
 
 }  // namespace haul::agent

@@ -68,9 +68,11 @@ struct FirstObservation {
   // Of the file that `expiry_start_ms` concerns. FAT changes its inode numbers at every mount.
   std::uint64_t size = 0;
   std::int64_t birth_time_ns = 0;
+  std::optional<std::int64_t> expiry_start_unix_seconds;  // By a server's clock.
+  std::int64_t discovery_time_ns = 0;                     // See find_discovery_time_ns().
 
   HAUL_FIELDS(path, modification_time_ns, run_time_ms, unix_seconds, has_slow_date, expiry_start_ms,
-              size, birth_time_ns)
+              size, birth_time_ns, expiry_start_unix_seconds, discovery_time_ns)
   bool operator==(const FirstObservation&) const = default;
 };
 

@@ -251,5 +251,18 @@ TEST_F(StateStoreTest, AgeOfAFileDated1970CountsRunTimeAndKnownDowntime) {
   EXPECT_EQ(compute_age(kToday + 86'401, 8h), 26h);
 }
 
+TEST_F(StateStoreTest, IdleTimeCountsOnlyTheDowntimeThatServersHaveConfirmed) {
+  constexpr std::int64_t kToday = 1'800'000'000;
+  const auto compute_time = [&](std::int64_t unix_seconds, Duration run_time, bool is_confirmed) {
+    return compute_idle_time(*store_, "clip.part", {}, {10s, unix_seconds, run_time, is_confirmed});
+  };
+  EXPECT_EQ(compute_time(kToday - 86'400, 1h, /*is_confirmed=*/false), 0s);
+  EXPECT_LT(compute_time(kToday, 1h + 1min, /*is_confirmed=*/true), 1min);
+  ASSERT_EQ(sync_store(), true);
+  restart_store();
+  EXPECT_LT(compute_time(kToday + 7200, 1h + 2min, /*is_confirmed=*/false), 2min);
+  EXPECT_GT(compute_time(kToday + 7200, 1h + 2min, /*is_confirmed=*/true), 2h);
+}
+
 }  // namespace
 }  // namespace haul::agent

@@ -1,5 +1,7 @@
 #include "truck/agent/state/submission_table.h"
 
+#include <spdlog/spdlog.h>
+
 #include "truck/agent/core/rules.h"
 
 namespace haul::agent {
@@ -10,13 +12,22 @@ constexpr std::size_t kMaxOutcomeCount = 65'536;
 // For the one rename that follows a submission.
 constexpr Duration kMoveTimeout = 60s;
 
+// FAT stores local times, so a change of the time zone moves the date of every file.
+bool is_same_local_time(std::int64_t left_ns, std::int64_t right_ns) {
+  const std::uint64_t distance_ns = static_cast<std::uint64_t>(std::max(left_ns, right_ns)) -
+                                    static_cast<std::uint64_t>(std::min(left_ns, right_ns));
+  const std::chrono::duration<std::uint64_t, std::nano> distance(distance_ns);
+  return distance <= 26h && distance % 15min == 0s;
+}
+
 }  // namespace
 
 const control::Submission* find_submission(const AgentState& state, const std::string& path,
                                            const FileStat& stat) {
   const auto entry = state.submissions.find(path);
-  const bool is_match = entry != state.submissions.end() && entry->second.size == stat.size &&
-                        entry->second.modification_time_ns == stat.modification_time_ns;
+  const bool is_match =
+      entry != state.submissions.end() && entry->second.size == stat.size &&
+      is_same_local_time(entry->second.modification_time_ns, stat.modification_time_ns);
   return is_match ? &entry->second : nullptr;
 }
 
@@ -94,6 +105,11 @@ Expected<bool> SubmissionTable::is_saved(const control::SubmissionQuery& query) 
 // NOLINTNEXTLINE(performance-unnecessary-value-param): the argument may be a key that is erased.
 void SubmissionTable::end_submission(std::string path, bool is_saved) {
   const std::uint64_t id = store_.get_state().submissions.at(path).id;
+  if (!is_saved)
+    spdlog::warn(
+        "dropped the labels and priority of the submitted file {:?}, which was changed, renamed or "
+        "deleted",
+        path);
   outcomes_[id] = is_saved;
   outcome_ids_.push_back(id);
   if (outcome_ids_.size() > kMaxOutcomeCount) {

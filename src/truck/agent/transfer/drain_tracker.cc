@@ -1,6 +1,7 @@
 #include "truck/agent/transfer/drain_tracker.h"
 
 #include <algorithm>
+#include <set>
 
 namespace haul::agent {
 namespace {
@@ -17,6 +18,8 @@ auto make_key(const FileStat& stat) {
   return std::tuple(stat.device, stat.inode, stat.birth_time_ns);
 }
 
+bool is_optional(const QueuedFile& file) { return file.is_held() || file.is_temporary; }
+
 FileState get_state(const Transfer& transfer) {
   if (transfer.is_held()) return FileState::kHeld;
   if (transfer.is_backing_off()) return FileState::kFailed;
@@ -32,34 +35,108 @@ bool DrainTracker::start_drain(std::uint64_t id) {
   if (!drains_.contains(id) && drains_.size() == kMaxDrainCount)
     drains_.erase(std::ranges::min_element(
         drains_, {}, [](const auto& entry) { return entry.second.poll_time; }));
-  const auto [entry, is_new] = drains_.try_emplace(id, Drain{context_.now});
+  const auto [entry, is_new] = drains_.try_emplace(
+      id, Drain{context_.now, context_.store.get_state().truck.dropped_file_count});
   entry->second.poll_time = context_.now;
   return is_new;
 }
 
+auto DrainTracker::Drain::add_file(const std::string& path, const AwaitedFile& file)
+    -> AwaitedFiles::iterator {
+  // A file that is renamed to `path` must not end the wait for the one that it has replaced.
+  std::string key = path;
+  while (files.contains(key)) key += '\0';
+  paths.emplace(make_key(file.stat), key);
+  return files.emplace(key, file).first;
+}
+
+// FAT renumbers an inode that has left the kernel's cache, which an open file's does not.
+auto DrainTracker::Drain::find_file(const std::string& path, const FileStat& stat)
+    -> AwaitedFiles::iterator {
+  const auto has_inode = [&](AwaitedFiles::iterator entry) {
+    return entry != files.end() && is_same_file(entry->second.stat, stat);
+  };
+  if (const auto entry = files.find(path); entry != files.end()) {
+    FileStat renumbered = entry->second.stat;
+    renumbered.device = stat.device;
+    renumbered.inode = stat.inode;
+    if (has_inode(entry) || is_unmodified(renumbered, stat)) return entry;
+  }
+  for (auto [key, end] = paths.equal_range(make_key(stat)); key != end; ++key) {
+    if (const auto entry = files.find(key->second); has_inode(entry)) return entry;
+  }
+  return files.end();
+}
+
+bool DrainTracker::Drain::update_file(const std::string& path, const QueuedFile& file) {
+  const auto entry = find_file(path, file.stat);
+  if (entry == files.end()) return false;
+  if (!is_same_file(entry->second.stat, file.stat))
+    paths.emplace(make_key(file.stat), entry->first);
+  entry->second = {file.stat, is_optional(file)};
+  return true;
+}
+
+bool DrainTracker::Drain::update_log(const Transfer& transfer, const Generation& log) {
+  const CaptureHeader& header = log.get_header();
+  // A file of the snapshot may have become a log, or a copy that continues one.
+  if (const auto file = find_file(header.path, log.state.version.stat);
+      file != files.end() && log.reader) {
+    files.erase(file);
+    logs.try_emplace(header.id);
+  }
+  const auto entry = logs.find(header.id);
+  if (entry == logs.end()) return false;
+  AwaitedLog& awaited = entry->second;
+  awaited.path = header.path.empty() ? header.name : header.path;
+  awaited.source = {log.state.version.stat, transfer.is_held()};
+  if (!awaited.size && log.is_reread() && !log.awaits_source()) awaited.size = header.stat.size;
+  awaited.is_committed = transfer.is_saved() || (awaited.size && !header.is_updated &&
+                                                 transfer.get_committed_bytes() >= *awaited.size);
+  return !awaited.is_committed;
+}
+
+void DrainTracker::Drain::release_ended_logs(const std::vector<Transfer*>& transfers) {
+  std::set<std::uint64_t> ids;
+  for (const Transfer* transfer : transfers) {
+    if (const Generation* log = transfer->get_generation()) ids.insert(log->get_header().id);
+  }
+  std::erase_if(logs, [&](const auto& entry) {
+    const auto& [id, log] = entry;
+    if (ids.contains(id)) return false;
+    if (!log.is_committed && (log.size || log.source.stat.size > 0)) add_file(log.path, log.source);
+    return true;
+  });
+}
+
 void DrainTracker::take_snapshot(Drain& drain) const {
   drain.snapshot_time = context_.now;
-  for (const auto& [path, entry] : backlog_.get_entries())
-    drain.files.insert(make_key(entry.file.stat));
+  drain.drop_count = context_.store.get_state().truck.dropped_file_count - drain.drop_count;
+  const auto add_file = [&](const std::string& path, const QueuedFile& file) {
+    if (!context_.instances.is_saved(path, file.stat))
+      drain.add_file(path, {file.stat, is_optional(file)});
+  };
+  for (const auto& [path, entry] : backlog_.get_entries()) {
+    if (entry.state != FileState::kRetained) add_file(path, entry.file);
+  }
   for (const Transfer* transfer : dispatcher_.list_transfers()) {
-    const Generation* log = transfer->get_generation();
-    log != nullptr ? void(drain.log_sizes[log->get_header().id])
-                   : void(drain.files.insert(make_key(transfer->get_file().stat)));
+    if (const Generation* log = transfer->get_generation()) {
+      drain.logs.try_emplace(log->get_header().id);
+    } else if (!transfer->is_saved()) {
+      add_file(transfer->get_path(), transfer->get_file());
+    }
   }
 }
 
-bool DrainTracker::has_unsaved_bytes(Drain& drain, const Transfer& transfer) const {
-  const Generation* log = transfer.get_generation();
-  if (transfer.is_saved()) return false;
-  if (log == nullptr) return drain.files.contains(make_key(transfer.get_file().stat));
-  // A file of the snapshot may have become a log, or a copy that continues one.
-  if (drain.files.contains(make_key(log->state.version.stat)))
-    drain.log_sizes.try_emplace(log->get_header().id);
-  const auto entry = drain.log_sizes.find(log->get_header().id);
-  if (entry == drain.log_sizes.end()) return false;
-  std::optional<std::uint64_t>& size = entry->second;
-  if (!size && log->is_reread()) size = log->get_header().stat.size;
-  return !size || log->get_header().is_updated || transfer.get_committed_bytes() < *size;
+void DrainTracker::handle_saved_file(const Transfer& transfer) {
+  for (auto& [id, drain] : drains_) {
+    if (const Generation* log = transfer.get_generation()) {
+      drain.update_log(transfer, *log);
+    } else if (const auto file = drain.find_file(transfer.get_path(), transfer.get_file().stat);
+               file != drain.files.end()) {
+      drain.files.erase(file);
+    }
+  }
 }
 
 std::string_view DrainTracker::find_obstacle(const Drain& drain, const QueuedFile& file,
@@ -93,23 +170,41 @@ control::DrainStatus DrainTracker::update_drain(std::uint64_t id,
   has_links_.clear();
   control::DrainStatus status{.is_scanned = true};
   std::map<std::string_view, std::size_t> counts;
-  const auto add_file = [&](const std::string& path, const QueuedFile& file, FileState state) {
-    std::string_view cause = find_obstacle(drain, file, state);
-    ++(cause.empty()         ? status.pending_count
-       : cause == kOnRequest ? status.on_request_count
-                             : status.blocked_count);
-    if (cause.empty()) cause = state == FileState::kFailed ? "failed" : "waiting";
+  const auto list_file = [&](const std::string& path, std::string_view cause) {
     if (++counts[cause] <= kMaxListedCount)
       status.files.push_back({path.substr(0, kMaxListedPathSize), std::string(cause)});
   };
+  const auto add_file = [&](const std::string& path, const QueuedFile& file, FileState state) {
+    const std::string_view cause = find_obstacle(drain, file, state);
+    ++(cause.empty()         ? status.pending_count
+       : cause == kOnRequest ? status.on_request_count
+                             : status.blocked_count);
+    list_file(path, !cause.empty() ? cause : state == FileState::kFailed ? "failed" : "waiting");
+  };
+  const std::vector<Transfer*> transfers = dispatcher_.list_transfers();
+  drain.release_ended_logs(transfers);
+  for (auto& [path, file] : drain.files) file.is_present = false;
   for (const auto& [path, entry] : backlog_.get_entries()) {
-    if (entry.state != FileState::kRetained && drain.files.contains(make_key(entry.file.stat)))
+    if (entry.state != FileState::kRetained && drain.update_file(path, entry.file))
       add_file(path, entry.file, entry.state);
   }
-  for (const Transfer* transfer : dispatcher_.list_transfers()) {
-    if (has_unsaved_bytes(drain, *transfer))
+  for (const Transfer* transfer : transfers) {
+    const Generation* log = transfer->get_generation();
+    if (log != nullptr ? drain.update_log(*transfer, *log)
+                       : !transfer->is_saved() &&
+                             drain.update_file(transfer->get_path(), transfer->get_file()))
       add_file(transfer->get_name(), transfer->get_file(), get_state(*transfer));
   }
+  for (const auto& [key, file] : drain.files) {
+    if (file.is_present || file.is_optional) continue;
+    ++status.deleted_count;
+    list_file(key.substr(0, key.find('\0')), control::kDeletedCause);
+  }
+  if (drain.drop_count > 0) {
+    status.deleted_count += drain.drop_count;
+    list_file("(expendable files that the agent's log names)", control::kDeletedCause);
+  }
+  status.blocked_count += status.deleted_count;
   // A file may be between two of its observations, as during a rename.
   if (!is_complete && status.pending_count == 0) status.pending_count = 1;
   return status;

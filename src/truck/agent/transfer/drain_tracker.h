@@ -2,7 +2,6 @@
 #pragma once
 
 #include <map>
-#include <set>
 
 #include "truck/agent/transfer/dispatcher.h"
 #include "truck/control/local_messages.h"
@@ -10,7 +9,8 @@
 namespace haul::agent {
 
 // A drain covers the files, and the bytes of logs, that a scan after its start has found, so a
-// recorder cannot prolong it. Never blocks, and reads no clock. The references must outlive it.
+// recorder cannot prolong it. Only its own completion ends the wait for a file. Never blocks, and
+// reads no clock. The references must outlive it.
 class DrainTracker {
  public:
   DrainTracker(const SpoolContext& context, const Backlog& backlog, const Dispatcher& dispatcher,
@@ -26,20 +26,44 @@ class DrainTracker {
   // Every file of the spool is known, from a scan that started at `scan_start_time` and later
   // changes. Precondition: start_drain() has just been called with `id`.
   control::DrainStatus update_drain(std::uint64_t id, std::optional<TimePoint> scan_start_time);
+  void handle_saved_file(const Transfer& transfer);
 
  private:
   // Survives a rename: the device, the inode and the birth time.
   using FileKey = std::tuple<std::uint64_t, std::uint64_t, std::int64_t>;
+  struct AwaitedFile {
+    FileStat stat;
+    bool is_optional = false;  // It is held or temporary, so its program may delete it.
+    bool is_present = true;    // In the running update.
+  };
+  struct AwaitedLog {
+    std::string path;
+    AwaitedFile source;
+    std::optional<std::uint64_t> size;  // Empty until it has been read.
+    bool is_committed = false;          // Up to `size`.
+  };
+  using AwaitedFiles = std::map<std::string, AwaitedFile>;  // By path.
   struct Drain {
     TimePoint start_time;
+    // The truck's count at the start; from the snapshot on, the files that were dropped until then.
+    std::uint64_t drop_count = 0;
     TimePoint poll_time;
     std::optional<TimePoint> snapshot_time;
-    std::set<FileKey> files;
-    std::map<std::uint64_t, std::optional<std::uint64_t>> log_sizes;  // By capture id.
+    AwaitedFiles files;
+    std::multimap<FileKey, std::string> paths;  // May have outdated entries.
+    std::map<std::uint64_t, AwaitedLog> logs;   // By capture id.
+
+    AwaitedFiles::iterator add_file(const std::string& path, const AwaitedFile& file);
+    AwaitedFiles::iterator find_file(const std::string& path, const FileStat& stat);
+    // Returns false unless the drain covers the file.
+    bool update_file(const std::string& path, const QueuedFile& file);
+    // Returns false unless the drain covers uncommitted bytes of the log.
+    bool update_log(const Transfer& transfer, const Generation& log);
+    // Their sources may continue as ordinary files, or as other generations.
+    void release_ended_logs(const std::vector<Transfer*>& transfers);
   };
 
   void take_snapshot(Drain& drain) const;
-  [[nodiscard]] bool has_unsaved_bytes(Drain& drain, const Transfer& transfer) const;
   // Empty if the file needs only time.
   [[nodiscard]] std::string_view find_obstacle(const Drain& drain, const QueuedFile& file,
                                                FileState state) const;

@@ -190,6 +190,7 @@ void LogTransfer::update_rule() {
   first_file.stat.modification_time_ns = time_ns;
   if (time_ns != 0) observer_.apply_age(make_capture_path(header.id), first_file);
   file_.deadline = first_file.deadline;
+  file_.discovery_time_ns = first_file.discovery_time_ns;
 }
 
 bool LogTransfer::is_held() const {

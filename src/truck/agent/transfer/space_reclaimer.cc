@@ -109,7 +109,8 @@ auto SpaceReclaimer::list_oldest_files(
         !is_selected({path, stat, transfer}, file)) {
       return;
     }
-    CandidateKey key{stat.modification_time_ns, path, stat.inode};
+    CandidateKey key{std::max(stat.modification_time_ns, file.discovery_time_ns),
+                     stat.modification_time_ns, path, stat.inode};
     if (files.size() == kMaxRemovalCount && key > files.rbegin()->first) return;
     const std::optional<std::uint64_t> number =
         transfer == nullptr ? context_.instances.find_record(path, stat) : std::nullopt;

@@ -26,8 +26,8 @@ class SpaceReclaimer {
     FileStat stat;
     Transfer* transfer = nullptr;  // Valid until the dispatcher next changes.
   };
-  // By modification time, path and inode.
-  using CandidateKey = std::tuple<std::int64_t, std::string, std::uint64_t>;
+  // By the later of the modification and discovery times, then by the former, path and inode.
+  using CandidateKey = std::tuple<std::int64_t, std::int64_t, std::string, std::uint64_t>;
   // What the removal of each of the oldest candidates frees; empty if it must stay.
   using Gains = std::map<CandidateKey, std::optional<std::uint64_t>>;
 

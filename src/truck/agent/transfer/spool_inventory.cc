@@ -139,7 +139,8 @@ void SpoolInventory::update(TimePoint scan_start_time,
 void SpoolInventory::start_writer_probes(TimePoint scan_start_time) {
   const bool needs_all_files = context_.requests.has_open_request_with_since();
   for (const auto& [path, entry] : backlog_.get_entries()) {
-    if (needs_all_files || entry.file.rule->is_on_request) writer_probe_.add_file(path, entry.file);
+    if (needs_all_files || entry.file.rule->is_on_request || entry.file.is_requested)
+      writer_probe_.add_file(path, entry.file);
   }
   for (const Transfer* transfer : dispatcher_.list_transfers()) {
     if (needs_all_files && transfer->get_generation() == nullptr && !transfer->has_record())
@@ -150,6 +151,9 @@ void SpoolInventory::start_writer_probes(TimePoint scan_start_time) {
 
 SpoolFileView SpoolInventory::add_writer_state(SpoolFileView view, const QueuedFile& file) const {
   view.has_writer = writer_probe_.has_writer(view.path, file.stat);
+  view.may_change = view.status != FileStatus::kUploading &&
+                    (context_.now < file.modification_time + file.settle_time ||
+                     writer_probe_.may_have_writer(view.path, file));
   return view;
 }
 
