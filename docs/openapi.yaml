@@ -65,8 +65,8 @@ paths:
       operationId: removeBatch
       summary: As removeUploads, for up to 2,000 versions of one truck
       description: >-
-        name, upload_id and any completion_sequence occur once for each version. The other
-        parameters of removeUploads apply to all.
+        name, upload_id and any completion_sequence or max_attempt_sequence occur once for each
+        version. The other parameters of removeUploads apply to all.
       responses:
         "200": {$ref: "#/components/responses/Batch"}
         default: {$ref: "#/components/responses/Error"}
@@ -103,6 +103,8 @@ paths:
         - {name: min_age_ms, in: query, schema: {type: integer}, description: "Only at this age; see versions.md."}
         - {name: before, in: query, schema: {type: string}, description: Raises min_age_ms to the time since then.}
         - {name: trust_dates, in: query, schema: {type: boolean}, description: An old date suffices.}
+        - {name: dry_run, in: query, schema: {type: boolean}, description: Only returns max_attempt_sequence.}
+        - {name: max_attempt_sequence, in: query, schema: {type: integer}, description: "From a dry run or a list; a later attempt gives 503. Without it, a request that you abandon can remove a later upload."}
       responses:
         "200":
           description: The removal is durable.
@@ -113,6 +115,7 @@ paths:
                 required: [kept_export_keys]
                 properties:
                   kept_export_keys: {type: array, items: {type: string}}
+                  max_attempt_sequence: {type: integer}
         default: {$ref: "#/components/responses/Error"}
   /v1/upload/lock:
     get:
@@ -189,7 +192,7 @@ paths:
         - $ref: "#/components/parameters/truck"
         - {name: prefix, in: query, schema: {type: string}}
         - $ref: "#/components/parameters/since"
-        - $ref: "#/components/parameters/until"
+        - {name: until, in: query, schema: {type: string}, description: "The latest start of a recording. A date includes that day."}
       responses:
         "200":
           description: What the hold matches now.
@@ -519,6 +522,7 @@ components:
                     case: {type: string}
                     truck: {type: string}
                     prefix: {type: string}
+                    prefix_hex: {type: string, description: Only if the prefix is not UTF-8.}
                     since: {type: [string, "null"], format: date-time}
                     until: {type: [string, "null"], format: date-time}
                     operator: {type: string}
@@ -661,6 +665,7 @@ components:
         generation: {type: integer}
         completion_sequence: {type: [integer, "null"], description: Orders one name's versions; 0 if partial.}
         sequence: {type: integer, description: "As completion_sequence, but also for a partial version."}
+        attempt_sequence: {type: integer, description: Of the latest attempt. Only if it exceeds sequence.}
         export_key: {type: [string, "null"]}
         labels: {type: object, additionalProperties: {type: string}}
         replicated: {type: boolean, description: "False in a list if one disk has bytes that may be committed, and no other can take them now. Then committed_offset, complete, completion_sequence, completion_time and an estimated size are null."}

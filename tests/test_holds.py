@@ -73,7 +73,7 @@ def test_time_range_covers_a_recording_whose_start_is_unknown(testbed):
     held = [("truck-1", line["name"]) for line in lines if line["event"] == "held"]
     run_erase(tier.servers[0], "--truck", "truck-1", "--yes", expected_exit_code=1)
     assert list_names(tier.servers[0]) == held
-    assert [name for _, name in held] == ["inside", "unknown-start"]
+    assert [name for _, name in held] == ["inside", "later-stream", "unknown-start"]
 
 
 @pytest.mark.parametrize("is_cataloged", [False, True])
@@ -102,6 +102,19 @@ def test_version_stays_held_when_it_is_sent_again_with_an_earlier_time(testbed, 
     uploads = list_uploads(server)
     assert len({upload["modification_time"] for upload in uploads}) == 1
     assert [remove_upload(server, upload).returncode for upload in uploads] == [1, 1, 0]
+
+
+def test_date_in_until_includes_its_day_and_a_dry_run_sees_any_prefix(testbed):
+    tier = IngestTier(testbed, "")
+    server = tier.servers[0]
+    add_hold(server, "day", "--since", "2020-02-29", "--until", "2020-02-29", "--prefix", "other")
+    assert list_holds(server)[0]["until"] == "2020-02-29T23:59:59.999999999Z"
+    assert server.run_admin("list", "--since", "2020-02-29",
+                            "--until", "2020-02-29").returncode == 2
+    tier.send_files(list(write_files(testbed, {"ä": 10})))
+    add_hold(server, "bytes", "--prefix", os.fsdecode(b"\xc3"))
+    lines, _ = run_erase(server, "--truck", "truck-1", "--dry-run")
+    assert [line.get("cases") for line in lines] == [["bytes"]]
 
 
 def test_api_and_bad_input(testbed):

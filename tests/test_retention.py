@@ -183,6 +183,7 @@ def test_bad_file_names_its_line_and_changes_nothing(testbed):
     clean = '[[rule]]\npattern = "*.mp4"\nmax_age = "30d"\n'
     assert set_retention(server, "\ufeff" + clean.replace("\n", " \r\n"), "--yes").returncode == 0
     for text, cause in [(clean.replace("30d", "6m"), "--allow-short"),
+                        (clean.replace("30d", "3.650d"), "thousands separator"),
                         (clean.replace('"30d"', "30"), "retention.toml:3"),
                         (clean.replace("max_age", "maxage"), "max_age"),
                         (clean.replace("[[rule]]", "[[rules]]"), "rules"),

@@ -7,7 +7,11 @@
 
 #include <algorithm>
 #include <array>
+#include <filesystem>
 #include <utility>
+
+#include "base/rotated_name.h"
+#include "base/utf8_glob.h"
 
 namespace haul {
 namespace {
@@ -245,34 +249,48 @@ bool PathPattern::Glob::has_wildcard() const {
   return text.find_first_of("*?[", text.starts_with("**/") ? 3 : 0) != kNoIndex;
 }
 
-bool PathPattern::Glob::matches_path(const std::string& path) const {
+bool PathPattern::Glob::matches_path(const std::string& path, MatchUnit unit) const {
   // For a path without a slash, npos + 1 is 0.
-  return ::fnmatch(text.c_str(), &path[is_anchored ? 0 : path.rfind('/') + 1], 0) == 0;
+  const char* subject = &path[is_anchored ? 0 : path.rfind('/') + 1];
+  return unit == MatchUnit::kByte ? ::fnmatch(text.c_str(), subject, 0) == 0
+                                  : matches_utf8_glob(text.c_str(), subject);
 }
 
 bool PathPattern::matches_entry(const std::string& path, bool is_directory) const {
   return std::ranges::any_of(globs_, [&](const Glob& glob) {
-    return (is_directory || !glob.needs_directory) && glob.matches_path(path);
+    return (is_directory || !glob.needs_directory) &&
+           glob.matches_path(path, MatchUnit::kCodePoint);
   });
 }
 
-bool PathPattern::Glob::matches_parent(const std::string& path) const {
+bool PathPattern::Glob::matches_parent(const std::string& path, MatchUnit unit) const {
   for (std::size_t end = path.find('/'); end != kNoIndex; end = path.find('/', end + 1)) {
-    if (matches_path(path.substr(0, end))) return true;
+    if (matches_path(path.substr(0, end), unit)) return true;
   }
   return false;
 }
 
-bool PathPattern::matches_file_explicitly(const std::string& path) const {
+bool PathPattern::matches_file_explicitly(const std::string& path, MatchUnit unit) const {
   return std::ranges::any_of(globs_, [&](const Glob& glob) {
-    return glob.needs_directory ? glob.matches_parent(path) : glob.matches_path(path);
+    return glob.needs_directory ? glob.matches_parent(path, unit) : glob.matches_path(path, unit);
   });
 }
 
-bool PathPattern::matches_file(const std::string& path) const {
-  return matches_file_explicitly(path) || std::ranges::any_of(globs_, [&](const Glob& glob) {
-           return !glob.has_wildcard() && glob.matches_parent(path);
+bool PathPattern::matches_file(const std::string& path, MatchUnit unit) const {
+  return matches_file_explicitly(path, unit) || std::ranges::any_of(globs_, [&](const Glob& glob) {
+           return !glob.has_wildcard() && glob.matches_parent(path, unit);
          });
+}
+
+bool PathPattern::matches_name(const std::string& name) const {
+  const auto matches_file_or_log = [this](const std::string& path) {
+    if (matches_file(path)) return true;
+    const std::optional<std::string> log_name = remove_rotation_time(path);
+    return log_name && matches_file(*log_name);
+  };
+  if (matches_file_or_log(name)) return true;
+  return (name.starts_with('/') || name.find("./") != kNoIndex || name.find("//") != kNoIndex) &&
+         matches_file_or_log(std::filesystem::path(name).lexically_normal().relative_path());
 }
 
 bool PathPattern::may_match_below(std::string_view directory) const {

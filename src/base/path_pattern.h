@@ -1,6 +1,7 @@
 // The one syntax of rules, requests and ignore lists. See "Patterns" in docs/agent.md.
 #pragma once
 
+#include <cstdint>
 #include <string>
 #include <string_view>
 #include <vector>
@@ -8,6 +9,10 @@
 #include "base/error.h"
 
 namespace haul {
+
+// What "?" and a bracket expression match. Release 0.3.0 compared bytes, and a rule that was
+// written for it must delete no further file.
+enum class MatchUnit : std::uint8_t { kCodePoint, kByte };
 
 // Paths are relative to the spool. A default instance matches nothing.
 class PathPattern {
@@ -25,9 +30,14 @@ class PathPattern {
   // Tests one directory entry, without its parents. `path` has no final slash.
   [[nodiscard]] bool matches_entry(const std::string& path, bool is_directory) const;
   // Also true below a directory that the pattern names with a final slash or without a wildcard.
-  [[nodiscard]] bool matches_file(const std::string& path) const;
+  [[nodiscard]] bool matches_file(const std::string& path,
+                                  MatchUnit unit = MatchUnit::kCodePoint) const;
   // The same, but only a final slash names a directory: "core" may mean the files of that name.
-  [[nodiscard]] bool matches_file_explicitly(const std::string& path) const;
+  [[nodiscard]] bool matches_file_explicitly(const std::string& path,
+                                             MatchUnit unit = MatchUnit::kCodePoint) const;
+  // matches_file() for an upload's name, which may be absolute or have redundant components. A
+  // rotated part of `haul log` also matches by the name of its log.
+  [[nodiscard]] bool matches_name(const std::string& name) const;
   // False only if no file below `directory`, which is empty or ends in a slash, can match.
   [[nodiscard]] bool may_match_below(std::string_view directory) const;
   // One fnmatch(3) pattern for the base name or, with a slash, the path, as release 0.2 reads it.
@@ -44,8 +54,8 @@ class PathPattern {
     bool needs_directory = false;
 
     [[nodiscard]] bool has_wildcard() const;
-    [[nodiscard]] bool matches_path(const std::string& path) const;
-    [[nodiscard]] bool matches_parent(const std::string& path) const;
+    [[nodiscard]] bool matches_path(const std::string& path, MatchUnit unit) const;
+    [[nodiscard]] bool matches_parent(const std::string& path, MatchUnit unit) const;
   };
 
   static Glob parse_glob(std::string_view text);

@@ -139,5 +139,32 @@ TEST(EquivalentGlobsTest, MatchTheSameFilesInRelease02) {
   }
 }
 
+TEST(PathPatternTest, WildcardsMatchCodePoints) {
+  for (const auto& [pattern, path] : {std::pair<PathPattern, std::string>("d?p?t/", "dépôt/b.mp4"),
+                                      {"Unf[aä]lle/", "Unfälle/a.mp4"},
+                                      {"[а-я].log", "ж.log"},
+                                      {"[!ä]", "ö"},
+                                      {"事故?/", "事故🚚/a"},
+                                      {"caf?", "caf\xe9"}}) {
+    EXPECT_TRUE(pattern.matches_file(path)) << path;
+  }
+  for (const auto& [pattern, path] :
+       {std::pair<PathPattern, std::string>("[ÄÖ]*.log", "Übergabe.log"),
+        {"??.log", "ä.log"},
+        {"[а-я].log", "ё.log"},
+        {"?ä", "aö"}}) {
+    EXPECT_FALSE(pattern.matches_file(path)) << path;
+  }
+}
+
+TEST(PathPatternTest, NameMatchesInEverySpellingOfItsPath) {
+  for (const char* name : {"data/engine.log", "/data/engine.log", "./data/engine.log",
+                           "data//engine.log", "/data/engine.20270108T140200.123456Z.log"}) {
+    for (const PathPattern pattern : {"/data/*", "./data/engine.log", "engine.log"})
+      EXPECT_TRUE(pattern.matches_name(name)) << name << ' ' << pattern.get_text();
+    EXPECT_FALSE(PathPattern("/engine.log").matches_name(name)) << name;
+  }
+}
+
 }  // namespace
 }  // namespace haul

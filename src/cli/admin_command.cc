@@ -47,6 +47,20 @@ Expected<catalog::VersionFilter> make_filter(const AdminArguments& arguments,
   return filter;
 }
 
+// An equal --since and --until select the recordings of one instant, which no date is meant to be.
+Expected<> parse_time_range(const AdminArguments& arguments, admin::ListRequest& request) {
+  HAUL_TRY(parse_option("--since", arguments.since, admin::parse_time, request.since));
+  HAUL_TRY(parse_option("--until", arguments.until, admin::parse_time, request.until));
+  if (!request.since || !request.until || *request.since < *request.until) return {};
+  if (absl::CivilDay day;
+      *request.since == *request.until && !absl::ParseCivilTime(*arguments.until, &day)) {
+    return {};
+  }
+  return make_error(ErrorCause::kInvalidArgument,
+                    "--until {:?} is not after --since {:?}; a date means the start of that day",
+                    *arguments.until, *arguments.since);
+}
+
 Expected<> run_bulk_get(admin::Client& client, const AdminArguments& arguments) {
   if (arguments.sha256 || arguments.upload_id || arguments.should_follow)
     return make_error(ErrorCause::kInvalidArgument,
@@ -54,8 +68,7 @@ Expected<> run_bulk_get(admin::Client& client, const AdminArguments& arguments) 
   admin::BulkDownload download{
       arguments.trucks, {}, arguments.allow_partial, *arguments.output_directory};
   download.selection.query.name_prefix = arguments.name_prefix;
-  HAUL_TRY(parse_option("--since", arguments.since, admin::parse_time, download.selection.since));
-  HAUL_TRY(parse_option("--until", arguments.until, admin::parse_time, download.selection.until));
+  HAUL_TRY(parse_time_range(arguments, download.selection));
   // The operands continue the list of --truck.
   std::ranges::copy(arguments.operands, std::back_inserter(download.trucks));
   if (arguments.trucks.empty() == arguments.selectors.empty() ||
@@ -100,7 +113,16 @@ Expected<> run_remove(admin::Client& client, const AdminArguments& arguments) {
   }
   const auto filter = make_filter(arguments, *arguments.truck, arguments.name);
   HAUL_TRY(filter);
-  const auto result = client.remove_versions({*filter, arguments.keep_exported});
+  // If this command gives up, its delayed request must not cover a later upload.
+  const auto matches = client.remove_versions(
+      {.filter = *filter, .keep_exported = arguments.keep_exported, .is_dry_run = true});
+  // A server that awaits its upgrade has no dry run.
+  if (!matches && matches.error().cause != ErrorCause::kInvalidArgument)
+    return make_unexpected(matches.error());
+  const auto result = client.remove_versions(
+      {.filter = *filter,
+       .keep_exported = arguments.keep_exported,
+       .max_attempt_sequence = matches ? matches->max_attempt_sequence : std::nullopt});
   HAUL_TRY(result);
   for (const std::string& key : result->kept_keys) {
     HAUL_TRY(write_output(fmt::format("kept the exported object {}\n", escape_unprintable(key))));
@@ -111,8 +133,7 @@ Expected<> run_remove(admin::Client& client, const AdminArguments& arguments) {
 Expected<> run_list(admin::Client& client, const AdminArguments& arguments) {
   admin::ListRequest request{
       .query = {.truck = arguments.truck, .name_prefix = arguments.name_prefix}};
-  HAUL_TRY(parse_option("--since", arguments.since, admin::parse_time, request.since));
-  HAUL_TRY(parse_option("--until", arguments.until, admin::parse_time, request.until));
+  HAUL_TRY(parse_time_range(arguments, request));
   HAUL_TRY(parse_option("--completed-since", arguments.completed_since, admin::parse_time,
                         request.completed_since));
   if (arguments.is_on_truck ? !arguments.truck : arguments.should_refresh) {
@@ -217,7 +238,8 @@ void add_admin_commands(Command& root) {
                   "Only completions that no earlier call with this file has listed")
       .set_value_name("FILE");
   list.add_option("--label", &arguments->list_labels, "Only files with this label; may be repeated")
-      .set_value_name("KEY=VALUE");
+      .set_value_name("KEY=VALUE")
+      .disable_splitting();
   list.add_option("--on-truck", &arguments->is_on_truck,
                   "List the truck's spool instead, as last reported");
   list.add_option("--refresh", &arguments->should_refresh,

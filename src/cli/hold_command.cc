@@ -144,7 +144,7 @@ void add_hold_commands(Command& root) {
   add.add_option("--since", &arguments->since, "Only recordings that end at or after this time")
       .set_value_name("TIME");
   add.add_option("--until", &arguments->until,
-                 "Only recordings that start at or before this time, or whose start is unknown")
+                 "Only recordings that start by this time or day, or whose start is unknown")
       .set_value_name("TIME");
   add.add_option("--json", &arguments->is_json, "Print one JSON object per truck");
 

@@ -45,6 +45,8 @@ Expected<> read_entry(const Json& upload, catalog::CatalogEntry& entry) {
     HAUL_TRY(sha256);
     entry.sha256 = *sha256;
   }
+  entry.attempt_ordinal.value =
+      upload.value("attempt_sequence", upload.value("sequence", std::uint64_t{0}));
   entry.is_replicated = upload.value("replicated", true);
   if (!entry.is_replicated) return {};
   entry.size = upload.at("size");
@@ -60,6 +62,8 @@ Expected<catalog::RemoveResult> read_removal(const Expected<std::string>& respon
   catalog::RemoveResult result;
   HAUL_TRY(Client::read_json(response, [&](const Json& removal) -> Expected<> {
     removal.at("kept_export_keys").get_to(result.kept_keys);
+    if (removal.contains("max_attempt_sequence"))
+      result.max_attempt_sequence = removal.at("max_attempt_sequence").get<std::uint64_t>();
     return {};
   }));
   return result;

@@ -66,7 +66,7 @@ bool has_local_bytes(const CatalogEntry& entry) {
 
 // Each has one truck, and one value of has_local_bytes().
 std::vector<Batch> make_batches(std::vector<Removal>& removals) {
-  constexpr std::size_t kElementOverhead = 100;
+  constexpr std::size_t kElementOverhead = 140;
   constexpr std::size_t kEscapedByteSize = 3;
   std::vector<Batch> batches;
   for (const bool is_local : {true, false}) {
@@ -252,7 +252,8 @@ class Erasure {
     for (const Removal* removal : batch) {
       queries.push_back({.filter = make_exact_query(removal->entry.key).filter,
                          .includes_hidden = true,
-                         .age_limit = age_limit});
+                         .age_limit = age_limit,
+                         .max_attempt_sequence = removal->entry.attempt_ordinal.value});
       // A version that was saved again since the list is no longer old, however late this arrives.
       if (age_limit) queries.back().completion_sequence = removal->entry.completion_sequence;
     }

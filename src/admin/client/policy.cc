@@ -1,5 +1,6 @@
 #include "admin/client/policy.h"
 
+#include <absl/strings/escaping.h>
 #include <fmt/ranges.h>
 
 #include <nlohmann/json.hpp>
@@ -81,6 +82,8 @@ Expected<std::vector<catalog::Hold>> fetch_holds(Client& client,
       }
       Expected<catalog::Hold> parsed = parse_hold_request(std::move(parameters));
       HAUL_TRY(parsed);
+      if (hold.contains("prefix_hex"))
+        parsed->name_prefix = absl::HexStringToBytes(hold.at("prefix_hex").get<std::string>());
       holds.push_back(std::move(*parsed));
     }
     return {};

@@ -194,7 +194,19 @@ Expected<> write_new_completions(Client& client, ListRequest request,
       CompletionCursor::load(cursor_path, fmt::to_string(fmt::join(selection, " ")));
   HAUL_TRY(cursor);
   std::optional<std::int64_t>& since_seconds = cursor->completed_since_seconds;
-  if (request.completed_since) since_seconds = absl::ToUnixSeconds(*request.completed_since);
+  if (request.completed_since) {
+    const std::int64_t requested_seconds = absl::ToUnixSeconds(*request.completed_since);
+    // The cursor has passed the completions between the two times without printing them.
+    if (since_seconds && requested_seconds < *since_seconds) {
+      return make_error(
+          ErrorCause::kInvalidArgument,
+          "{} has skipped the completions before {}; an earlier --completed-since "
+          "needs another cursor file",
+          cursor_path.string(),
+          absl::FormatTime(absl::FromUnixSeconds(*since_seconds), absl::UTCTimeZone()));
+    }
+    since_seconds = requested_seconds;
+  }
   if (since_seconds) request.completed_since = absl::FromUnixSeconds(*since_seconds);
   HAUL_TRY(
       CompletionList(client, *cursor, to_parameters(request), is_json, write).write_completions());

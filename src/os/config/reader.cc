@@ -290,6 +290,11 @@ Expected<Duration> parse_duration(std::string_view text) {
   // Abseil's largest unit is the hour.
   const bool is_in_days =
       compact.ends_with('d') && compact.find_first_not_of("0123456789.") == compact.size() - 1;
+  if (is_in_days && !compact.starts_with('0') && compact.size() > 5 &&
+      compact[compact.size() - 5] == '.') {
+    return make_error(ErrorCause::kInvalidArgument,
+                      R"({:?} may have a thousands separator; write "3650d" or "3.65d")", text);
+  }
   if (is_in_days) compact.back() = 'h';
   absl::Duration duration;
   if (absl::ParseDuration(compact, &duration)) {

@@ -43,6 +43,14 @@ Expected<std::int64_t> parse_unix_nanoseconds(std::string_view text) {
   return parse_time(text).map(absl::ToUnixNanos);
 }
 
+// The bound is inclusive, so a date stands for the last instant of that day.
+Expected<std::int64_t> parse_hold_end(std::string_view text) {
+  if (absl::CivilDay day; absl::ParseCivilTime(std::string(text), &day) && parse_time(text)) {
+    return absl::ToUnixNanos(absl::FromCivil(day + 1, absl::UTCTimeZone()) - absl::Nanoseconds(1));
+  }
+  return parse_unix_nanoseconds(text);
+}
+
 catalog::RetentionRule read_rule(config::Table table, bool allows_short_ages) {
   table.require_key("pattern");
   table.require_key("max_age");
@@ -82,7 +90,7 @@ Expected<catalog::Hold> parse_hold_request(QueryParameters parameters) {
   reader.read_required("truck", hold.truck, parse_truck);
   reader.read_optional("prefix", hold.name_prefix, parse_name_prefix);
   reader.read_optional("since", hold.since_ns, parse_unix_nanoseconds);
-  reader.read_optional("until", hold.until_ns, parse_unix_nanoseconds);
+  reader.read_optional("until", hold.until_ns, parse_hold_end);
   HAUL_TRY(reader.finish_reading());
   if (hold.since_ns && hold.until_ns && *hold.since_ns > *hold.until_ns) {
     return make_error(ErrorCause::kInvalidArgument, "since is later than until");
@@ -180,7 +188,7 @@ server::HttpResponse make_holds_response(const std::vector<catalog::Hold>& holds
   json.add_objects("holds", holds, [](JsonWriter& member, const catalog::Hold& hold) {
     member.add_text("case", hold.case_id);
     member.add_text("truck", hold.truck);
-    member.add_text("prefix", hold.name_prefix);
+    member.add_name(hold.name_prefix, "prefix");
     add_optional_time(member, "since", hold.since_ns);
     add_optional_time(member, "until", hold.until_ns);
     member.add_text("operator", hold.operator_name);

@@ -20,8 +20,8 @@ namespace {
 constexpr std::int64_t kMinUnixSeconds = 100'000'000;
 constexpr std::int64_t kMaxUnixSeconds = 9'000'000'000;
 
-const std::initializer_list<std::string_view> kRemoveElementNames{"name", "upload_id",
-                                                                  "completion_sequence"};
+const std::initializer_list<std::string_view> kRemoveElementNames{
+    "name", "upload_id", "completion_sequence", "max_attempt_sequence"};
 
 struct Cursor : upload::VersionKey {
   std::uint64_t page_id = 0;
@@ -182,6 +182,8 @@ Expected<catalog::RemoveQuery> parse_remove_query(QueryParameters parameters) {
   reader.read_optional("hidden", query.includes_hidden, parse_flag);
   reader.read_optional("completion_sequence", query.completion_sequence, parse_unsigned);
   reader.read_optional("append_time", query.append_unix_seconds, parse_unix_seconds);
+  reader.read_optional("max_attempt_sequence", query.max_attempt_sequence, parse_unsigned);
+  reader.read_optional("dry_run", query.is_dry_run, parse_flag);
   catalog::AgeLimit limit;
   std::optional<std::chrono::milliseconds> min_age;
   reader.read_optional("min_age_ms", min_age, parse_age);
@@ -253,6 +255,10 @@ QueryParameters to_parameters(const catalog::RemoveQuery& query) {
   if (query.completion_sequence) {
     parameters.emplace("completion_sequence", std::to_string(*query.completion_sequence));
   }
+  if (query.max_attempt_sequence) {
+    parameters.emplace("max_attempt_sequence", std::to_string(*query.max_attempt_sequence));
+  }
+  if (query.is_dry_run) parameters.emplace("dry_run", "true");
   if (query.append_unix_seconds) {
     parameters.emplace("append_time", format_unix_seconds(*query.append_unix_seconds));
   }

@@ -59,6 +59,8 @@ void add_upload(JsonWriter& json, const catalog::CatalogEntry& entry) {
   json.add_number("generation", entry.generation);
   json.add_number("completion_sequence", keep_if_replicated(entry.completion_sequence));
   json.add_number("sequence", entry.ordinal.value);
+  if (entry.attempt_ordinal > entry.ordinal)
+    json.add_number("attempt_sequence", entry.attempt_ordinal.value);
   json.add_text_or_null("export_key", entry.export_key);
   json.add_labels("labels", entry.labels);
   json.add_time("recording_start_time", absl::FromUnixNanos(entry.estimate_recording_start_ns()));
@@ -75,6 +77,8 @@ void add_upload(JsonWriter& json, const catalog::CatalogEntry& entry) {
 
 void add_removal(JsonWriter& json, const catalog::RemoveResult& result) {
   json.add_texts("kept_export_keys", result.kept_keys);
+  if (result.max_attempt_sequence)
+    json.add_number("max_attempt_sequence", *result.max_attempt_sequence);
 }
 
 void add_member(JsonWriter& json, const MemberStatus& member) {

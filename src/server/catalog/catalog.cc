@@ -6,6 +6,37 @@
 #include "upload/protocol/recording.h"
 
 namespace haul::catalog {
+namespace {
+
+// A truck's clock that is further ahead of the servers' is wrong by an unknown offset.
+constexpr Duration kMaxClockLead = 1min;
+
+bool follows_save(std::int64_t time_ns, std::int64_t save_unix_seconds) {
+  return save_unix_seconds != 0 && Duration(time_ns) / 1s - kMaxClockLead / 1s > save_unix_seconds;
+}
+
+// Holds rely on these bounds. No later attempt narrows those of a complete version.
+void set_proven_bounds(CatalogEntry& entry, const storage::UploadState& state) {
+  const std::int64_t start_ns = entry.recording_start_ns;
+  const std::int64_t end_ns = entry.modification_time_ns;
+  if (end_ns != 0 && state.get_highest_end_ns() > end_ns)
+    entry.highest_end_ns = state.get_highest_end_ns();
+  const auto is_from_unset_clock = [](std::int64_t time_ns) {
+    return time_ns != 0 && time_ns < upload::kMinSetClockTimeNs;
+  };
+  if (end_ns != 0 && (is_from_unset_clock(start_ns) || is_from_unset_clock(end_ns)))
+    entry.highest_end_ns = INT64_MAX;
+  const std::int64_t first_save_unix_seconds = state.completions.empty()
+                                                   ? entry.append_unix_seconds
+                                                   : state.completions.front().unix_seconds;
+  // A stream has no modification time, and its start is only that of its upload.
+  entry.is_start_estimated =
+      state.is_start_estimated || start_ns > end_ns || end_ns == 0 ||
+      entry.highest_end_ns == INT64_MAX || upload::may_be_copy(start_ns, end_ns) ||
+      follows_save(std::max(end_ns, entry.highest_end_ns), first_save_unix_seconds);
+}
+
+}  // namespace
 
 std::int64_t CatalogEntry::get_recording_end_ns() const {
   constexpr std::int64_t kMaxUnixSeconds = Duration::max() / 1s;
@@ -15,12 +46,16 @@ std::int64_t CatalogEntry::get_recording_end_ns() const {
 }
 
 std::int64_t CatalogEntry::estimate_recording_start_ns() const {
-  return upload::estimate_recording_start(recording_start_ns, get_recording_end_ns());
+  const bool may_be_copy =
+      modification_time_ns != 0 && upload::may_be_copy(recording_start_ns, modification_time_ns);
+  return upload::estimate_recording_start(may_be_copy ? 0 : recording_start_ns,
+                                          get_recording_end_ns());
 }
 
-bool CatalogEntry::has_known_start() const {
-  return !is_start_estimated && recording_start_ns != 0 &&
-         (modification_time_ns == 0 || recording_start_ns <= modification_time_ns);
+bool CatalogEntry::has_implausible_date() const {
+  return modification_time_ns != 0 &&
+         (modification_time_ns < upload::kMinSetClockTimeNs ||
+          follows_save(recording_start_ns, get_save_time().unix_seconds));
 }
 
 bool VersionFilter::matches(const CatalogEntry& entry) const {
@@ -40,7 +75,7 @@ CatalogEntry make_catalog_entry(const upload::VersionKey& key, const storage::Up
       .ordinal = state.latest_attempt.ordinal,
       .recording_start_ns = state.recording_start_ns,
       .labels = state.get_labels()};
-  entry.is_start_estimated = state.is_start_estimated;
+  entry.attempt_ordinal = state.latest_attempt.ordinal;
   entry.is_being_removed = state.is_being_removed();
   if (state.is_complete()) {
     entry.committed_offset = entry.size;
@@ -57,9 +92,7 @@ CatalogEntry make_catalog_entry(const upload::VersionKey& key, const storage::Up
           std::max(entry.modification_time_ns, append.unix_seconds * 1'000'000'000);
     }
   }
-  if (entry.modification_time_ns != 0 && state.get_highest_end_ns() > entry.modification_time_ns) {
-    entry.highest_end_ns = state.get_highest_end_ns();
-  }
+  set_proven_bounds(entry, state);
   if (object != nullptr && !(object->is_partial && entry.is_complete())) {
     entry.export_key = object->key;
   }

@@ -46,9 +46,11 @@ struct CatalogEntry {
   std::chrono::milliseconds proven_age{};  // Only with ListQuery::includes_hidden.
   bool is_being_removed = false;           // Its objects may already be deleted. See RemovalIntent.
   upload::Labels labels;
-  bool is_start_estimated = false;  // As in UploadState.
+  bool is_start_estimated = false;  // As in UploadState, or the dates do not prove the start.
   // UploadState::get_highest_end_ns() if it exceeds a known modification_time_ns, and otherwise 0.
+  // INT64_MAX if a date is that of an unset clock.
   std::int64_t highest_end_ns = 0;
+  upload::Ordinal attempt_ordinal;  // Of the latest attempt, complete or not.
 
   [[nodiscard]] bool is_complete() const { return completion_sequence > 0; }
   [[nodiscard]] SaveTime get_save_time() const {
@@ -57,7 +59,11 @@ struct CatalogEntry {
   // The modification time, or without one the time of the last byte. 0 if unknown, as is the next.
   [[nodiscard]] std::int64_t get_recording_end_ns() const;
   [[nodiscard]] std::int64_t estimate_recording_start_ns() const;
-  [[nodiscard]] bool has_known_start() const;
+  [[nodiscard]] bool has_known_start() const {
+    return !is_start_estimated && recording_start_ns != 0;
+  }
+  // The recording ends at a date of an unset clock, or starts after its save.
+  [[nodiscard]] bool has_implausible_date() const;
   bool operator==(const CatalogEntry&) const = default;
 };
 
@@ -85,10 +91,15 @@ struct RemoveQuery {
   std::optional<std::uint64_t> completion_sequence;
   std::optional<std::int64_t> append_unix_seconds;  // CatalogEntry's is not later.
   std::optional<AgeLimit> age_limit;
+  // A version with a later attempt stays, and the removal fails temporarily. A request that its
+  // client has abandoned then covers no later upload.
+  std::optional<std::uint64_t> max_attempt_sequence;
+  bool is_dry_run = false;  // Only reads RemoveResult::max_attempt_sequence.
 };
 
 struct RemoveResult {
   std::vector<std::string> kept_keys;  // Objects that remain because a tombstone keeps them.
+  std::optional<std::uint64_t> max_attempt_sequence;  // Of the matches; only in a dry run.
 };
 
 // How far a list has read one server's changes.
@@ -149,7 +160,7 @@ class Catalog {
   // held, or has a locked object, stays, and the call fails with kPermissionDenied.
   virtual void remove_versions(RemoveQuery query, Callback<RemoveResult> callback) = 0;
   // The result of remove_versions() for each query. All have an upload id, and differ only in it,
-  // the name and the completion sequence.
+  // the name and the two sequences.
   virtual void remove_batch(std::vector<RemoveQuery> queries,
                             Callback<std::vector<Expected<RemoveResult>>> callback) = 0;
   virtual void check_locks(upload::VersionKey key, Callback<LockReport> callback) = 0;

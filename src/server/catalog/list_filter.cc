@@ -6,6 +6,7 @@
 
 #include "base/time.h"
 #include "server/catalog/catalog.h"
+#include "upload/protocol/recording.h"
 
 namespace haul::catalog {
 namespace {
@@ -14,6 +15,13 @@ using storage::TimeRange;
 
 std::int64_t floor_seconds(std::int64_t time_ns) {
   return std::chrono::floor<std::chrono::seconds>(Duration(time_ns)).count();
+}
+
+// For a recording of the assumed duration that ends within `range`.
+bool may_overlap(const ListFilter& filter, const TimeRange& range) {
+  return (!filter.since_ns || range.last_seconds >= floor_seconds(*filter.since_ns)) &&
+         (!filter.until_ns || range.first_seconds <= floor_seconds(*filter.until_ns) +
+                                                         upload::kAssumedRecordingDuration / 1s);
 }
 
 void limit_ranges(std::vector<TimeRange>& ranges, std::size_t max_count) {
@@ -45,17 +53,23 @@ bool ListFilter::matches_times(const CatalogEntry& entry) const {
       (!entry.is_complete() || entry.completion_unix_seconds < *completed_since_seconds))
     return false;
   if (!since_ns && !until_ns) return true;
+  // Like a stream, a file with a wrong date is assumed to end at its completion.
+  if (entry.is_complete() && entry.has_implausible_date() &&
+      may_overlap(*this, {entry.completion_unix_seconds, entry.completion_unix_seconds}))
+    return true;
   const std::int64_t end_ns = entry.get_recording_end_ns();
   return end_ns != 0 && (!since_ns || end_ns >= *since_ns) &&
          (!until_ns || entry.estimate_recording_start_ns() < *until_ns);
 }
 
+// The segments of release 0.3.0 have only the declared range of a copy or of an unset clock.
 bool ListFilter::may_match(const storage::TimeIndex& times) const {
-  const auto overlaps_recording = [this](const TimeRange& range) {
-    return (!since_ns || range.last_seconds >= floor_seconds(*since_ns)) &&
-           (!until_ns || range.first_seconds <= floor_seconds(*until_ns));
-  };
-  return ((!since_ns && !until_ns) || std::ranges::any_of(times.recordings, overlaps_recording)) &&
+  const auto may_have_match = std::bind_front(may_overlap, std::cref(*this));
+  const bool has_unset_clock =
+      !times.recordings.empty() &&
+      std::ranges::min(times.recordings).first_seconds < floor_seconds(upload::kMinSetClockTimeNs);
+  return ((!since_ns && !until_ns) || std::ranges::any_of(times.recordings, may_have_match) ||
+          (has_unset_clock && std::ranges::any_of(times.completions, may_have_match))) &&
          (!completed_since_seconds ||
           (!times.completions.empty() &&
            times.completions.back().last_seconds >= *completed_since_seconds));
@@ -66,8 +80,9 @@ void add_times(storage::TimeIndex& times, const CatalogEntry& entry) {
     times.recordings.push_back(
         {floor_seconds(entry.estimate_recording_start_ns()), floor_seconds(end_ns)});
   }
-  if (entry.is_complete())
-    times.completions.push_back({entry.completion_unix_seconds, entry.completion_unix_seconds});
+  if (!entry.is_complete()) return;
+  times.completions.push_back({entry.completion_unix_seconds, entry.completion_unix_seconds});
+  if (entry.has_implausible_date()) times.recordings.push_back(times.completions.back());
 }
 
 void add_times(storage::TimeIndex& times, const storage::TimeIndex& other) {

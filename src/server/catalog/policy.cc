@@ -3,6 +3,7 @@
 #include <algorithm>
 #include <set>
 
+#include "base/rotated_name.h"
 #include "base/sha256.h"
 #include "base/tagged_codec.h"
 #include "base/text.h"
@@ -22,17 +23,28 @@ struct StoredRules {
   std::vector<StoredRule> rules;
   std::string operator_name;
   std::int64_t unix_seconds = 0;
-  HAUL_FIELDS(rules, operator_name, unix_seconds)
+  bool matches_names = false;  // By PathPattern::matches_name().
+  HAUL_FIELDS(rules, operator_name, unix_seconds, matches_names)
 };
 
 }  // namespace
 
 bool Hold::covers_version(const CatalogEntry& entry) const {
-  if (entry.key.truck != truck || !entry.key.name.starts_with(name_prefix)) return false;
+  if (entry.key.truck != truck) return false;
+  if (!entry.key.name.starts_with(name_prefix) &&
+      !remove_rotation_time(entry.key.name).value_or("").starts_with(name_prefix))
+    return false;
   const std::int64_t end_ns = std::max(entry.modification_time_ns, entry.highest_end_ns);
   const bool has_end = end_ns != 0 && (entry.is_complete() || entry.is_removed);
   return !(since_ns && has_end && end_ns < *since_ns) &&
          !(until_ns && entry.has_known_start() && entry.recording_start_ns > *until_ns);
+}
+
+// The time of a rotation precedes the last dot, or ends the name.
+std::string Hold::get_common_prefix() const {
+  const std::size_t index = name_prefix.find_last_of("./");
+  return index != std::string::npos && name_prefix[index] == '.' ? name_prefix.substr(0, index + 1)
+                                                                 : name_prefix;
 }
 
 Expected<> validate_case_id(const std::string& case_id) {
@@ -67,10 +79,17 @@ bool RetentionRule::has_expired(const CatalogEntry& entry, std::int64_t now_unix
 }
 
 std::optional<std::size_t> RetentionRules::find_rule(const CatalogEntry& entry) const {
-  const auto rule = std::ranges::find_if(rules, [&](const RetentionRule& candidate) {
-    return candidate.pattern.matches_file(entry.key.name);
+  auto rule = std::ranges::find_if(rules, [&](const RetentionRule& candidate) {
+    return candidate.pattern.matches_name(entry.key.name);
   });
   if (rule == rules.end() || entry.is_removed) return std::nullopt;
+  if (has_bytewise_patterns) {
+    const auto bytewise_rule = std::ranges::find_if(rules, [&](const RetentionRule& candidate) {
+      return candidate.pattern.matches_file(entry.key.name, MatchUnit::kByte);
+    });
+    if (bytewise_rule == rules.end()) return std::nullopt;
+    if (bytewise_rule->max_age > rule->max_age) rule = bytewise_rule;
+  }
   return static_cast<std::size_t>(rule - rules.begin());
 }
 
@@ -81,7 +100,9 @@ std::string encode_retention_rules(const RetentionRules& rules) {
   store_big_endian(time.data(), static_cast<std::uint64_t>(rules.unix_seconds));
   std::string content(to_string_view(time));
   if (rules.rules.empty()) return content;
-  StoredRules stored{.operator_name = rules.operator_name, .unix_seconds = rules.unix_seconds};
+  StoredRules stored{.operator_name = rules.operator_name,
+                     .unix_seconds = rules.unix_seconds,
+                     .matches_names = !rules.has_bytewise_patterns};
   for (const auto& [pattern, max_age] : rules.rules) {
     stored.rules.push_back({pattern.get_text(), static_cast<std::uint64_t>(max_age.count())});
   }
@@ -93,7 +114,8 @@ Expected<RetentionRules> decode_retention_rules(const std::string& content) {
       decode_tagged<StoredRules>(to_bytes(content).subspan(std::min(content.size(), kTimeSize)));
   if (!stored) return make_error(ErrorCause::kDamaged, "the stored retention rules are malformed");
   RetentionRules rules{.operator_name = stored->operator_name,
-                       .unix_seconds = stored->unix_seconds};
+                       .unix_seconds = stored->unix_seconds,
+                       .has_bytewise_patterns = !stored->matches_names};
   for (const StoredRule& rule : stored->rules) {
     Expected<PathPattern> pattern = PathPattern::parse(rule.pattern);
     HAUL_TRY(pattern);

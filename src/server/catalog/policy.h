@@ -31,7 +31,10 @@ struct Hold {
   std::uint64_t reserved_revision = 0;  // Of its record; a read sets it.
 
   // A recording whose start or end is unknown extends without limit in that direction.
+  // A rotated part of `haul log` also matches by the name of its log.
   [[nodiscard]] bool covers_version(const CatalogEntry& entry) const;
+  // The name of every version that it covers starts with this.
+  [[nodiscard]] std::string get_common_prefix() const;
 
   HAUL_FIELDS(case_id, truck, name_prefix, since_ns, until_ns, operator_name, unix_seconds,
               reserved_revision)
@@ -74,6 +77,8 @@ struct RetentionRules {
   std::string operator_name;
   std::int64_t unix_seconds = 0;
   RetentionTag tag;  // Of the read that has returned them.
+  // Release 0.3.0 has stored them. They delete nothing that its narrower matching would keep.
+  bool has_bytewise_patterns = false;
 
   // The index of the first rule that matches `entry`, unless that is removed.
   [[nodiscard]] std::optional<std::size_t> find_rule(const CatalogEntry& entry) const;

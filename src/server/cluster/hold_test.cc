@@ -85,5 +85,22 @@ TEST_F(ForwardedDeletionTest, NextReplicaContinuesAfterTheExecutorHasCrashed) {
   EXPECT_FALSE(cluster_.read_file(entry_server_, file_));
 }
 
+TEST_F(ForwardedDeletionTest, DelayedRemovalCoversNoLaterUpload) {
+  const auto remove_versions = [&](const catalog::RemoveQuery& query) {
+    return cluster_.wait_for_result<catalog::RemoveResult>([&](auto callback) {
+      cluster_.get_node(entry_server_).get_catalog().remove_versions(query, callback);
+    });
+  };
+  const catalog::VersionFilter filter{file_.key.truck, file_.key.name};
+  const auto dry_run = remove_versions({.filter = filter, .is_dry_run = true});
+  ASSERT_TRUE(cluster_.read_file(entry_server_, file_));
+  const catalog::RemoveQuery query{.filter = filter,
+                                   .max_attempt_sequence = dry_run.value().max_attempt_sequence};
+  ASSERT_TRUE(remove_versions(query));
+  ASSERT_TRUE(cluster_.upload_file(0, file_).is_completed);
+  EXPECT_FALSE(remove_versions(query));
+  EXPECT_TRUE(cluster_.read_file(entry_server_, file_));
+}
+
 }  // namespace
 }  // namespace haul::cluster::testing

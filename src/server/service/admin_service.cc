@@ -47,6 +47,7 @@ Expected<> check_change_delay(const HttpRequest& request) {
 }
 
 void log_removal(const HttpRequest& request, const catalog::RemoveQuery& query) {
+  if (query.is_dry_run) return;
   spdlog::info("operator {:?} requests the removal of {}{}", request.client->name,
                catalog::describe_filter(query.filter),
                query.keep_exported ? ", keeping its exported objects" : "");

@@ -91,7 +91,10 @@ SimulatedServerConfig SimulatedCluster::make_server_config(std::size_t index) {
     policy_checker_.record_state(record);
     age_checker_.record_state(record);
   };
-  if (shape_.skips_time) config.store.max_uptime_advance = 100 * 24h;
+  if (shape_.skips_time) {
+    config.store.max_uptime_advance = 100 * 24h;
+    config.handle_stored_record = std::bind_front(&PolicyChecker::record_state, &policy_checker_);
+  }
   config.handle_commit = [this, index](const CommitReport& report) {
     if (early_commit_observer_.is_early_commit(index, may_commit_early(index, report.key.truck),
                                                report))

@@ -11,6 +11,16 @@
 namespace haul::simulation {
 namespace {
 
+void visit_stored_records(storage::RecordStore& store, std::optional<upload::VersionKey> after,
+                          const std::function<void(const storage::UploadRecord&)>& visitor) {
+  store.scan_records({.after = std::move(after)},
+                     [&store, visitor](const Expected<storage::ScanPage>& page) {
+                       if (!page) return;
+                       std::ranges::for_each(page->records, visitor);
+                       if (page->next) visit_stored_records(store, page->next, visitor);
+                     });
+}
+
 constexpr std::uint16_t kListenPort = 4433;
 constexpr std::size_t kMaxQueuedPacketCount = 4096;
 
@@ -95,6 +105,8 @@ Expected<> SimulatedServer::start_process() {
   });
   if (config_.handle_drop) process_->store->add_drop_observer(config_.handle_drop);
   if (config_.handle_record) process_->store->add_observer(config_.handle_record);
+  if (config_.handle_stored_record)
+    visit_stored_records(*process_->store, std::nullopt, config_.handle_stored_record);
   start_exporter();
   config_.upload.tls_context = std::make_shared<tls::Context>(
       tls::create_simulated_context(tls::Role::kServer, get_server_name(config_.index), random_));

@@ -77,6 +77,8 @@ struct SimulatedServerConfig {
   std::function<void(const CommitReport& report)> handle_commit;
   std::function<void(const storage::UploadRecord& record, storage::DropReason reason)> handle_drop;
   std::function<void(const storage::UploadRecord& record)> handle_record;  // The store's observer.
+  // For each record after a start. The observer misses a write that a crash has followed at once.
+  std::function<void(const storage::UploadRecord& record)> handle_stored_record;
 };
 
 SocketAddress get_listen_address(std::size_t server_index,

@@ -6,7 +6,6 @@
 #include <map>
 #include <set>
 
-#include "base/rotated_name.h"
 #include "base/tagged_codec.h"
 #include "upload/protocol/recording.h"
 
@@ -91,11 +90,8 @@ bool has_matching_dates(const RequestRecord& record, const SpoolFileView& file,
 // A name from a listing matches itself, unless it has the backslash of a pattern that is escaped.
 bool matches_request(const RequestRecord& record, const std::string& name) {
   const std::string& text = record.request.get_pattern();
-  if ((text == name && text.find('\\') == std::string::npos) ||
-      record.get_pattern().matches_file(name))
-    return true;
-  const std::optional<std::string> log_name = remove_rotation_time(name);
-  return log_name && record.get_pattern().matches_file(*log_name);
+  return (text == name && text.find('\\') == std::string::npos) ||
+         record.get_pattern().matches_name(name);
 }
 
 void record_named_file(RequestRecord& record, const SpoolFileView& file) {

@@ -8,8 +8,6 @@ namespace {
 // A file that was written faster may be a copy, whose birth time is not the start. The usual
 // segments of one minute stay above it.
 constexpr Duration kMinWriteDuration = 45s;
-// A date before 2001 comes from a clock that had not been set.
-constexpr std::int64_t kMinSetClockTimeNs = 978'307'200'000'000'000;
 
 std::int64_t subtract_saturating(std::int64_t time_ns, Duration duration) {
   return std::max(time_ns, INT64_MIN + duration.count()) - duration.count();
@@ -34,7 +32,16 @@ std::int64_t find_recording_start(const RecordingHints& hints) {
   // A segment ends at a key frame, so it may be longer. A reused file has a far earlier birth time.
   const bool is_longer = has_birth_time && hints.birth_time_ns < start_ns &&
                          hints.birth_time_ns >= subtract_saturating(start_ns, duration);
-  return is_longer ? hints.birth_time_ns : start_ns;
+  if (!is_longer) return start_ns;
+  if (!may_be_copy(hints.birth_time_ns, hints.modification_time_ns)) return hints.birth_time_ns;
+  return subtract_saturating(hints.modification_time_ns,
+                             std::chrono::ceil<std::chrono::seconds>(
+                                 Duration(hints.modification_time_ns - hints.birth_time_ns)));
+}
+
+bool may_be_copy(std::int64_t start_ns, std::int64_t end_ns) {
+  if (start_ns > end_ns || start_ns <= subtract_saturating(end_ns, kMinWriteDuration)) return false;
+  return start_ns == end_ns || Duration(end_ns - start_ns) % 1s != 0s;
 }
 
 std::int64_t estimate_recording_start(std::int64_t start_ns, std::int64_t end_ns) {

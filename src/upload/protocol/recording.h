@@ -11,6 +11,9 @@ namespace haul::upload {
 // Of a recording whose start is unknown. See journal/time-ranges.md.
 inline constexpr Duration kAssumedRecordingDuration = 15min;
 
+// A date before 2001 comes from a clock that had not been set.
+inline constexpr std::int64_t kMinSetClockTimeNs = 978'307'200'000'000'000;
+
 struct RecordingHints {
   std::int64_t birth_time_ns = 0;  // 0 if unknown.
   std::int64_t modification_time_ns = 0;
@@ -20,6 +23,10 @@ struct RecordingHints {
 
 // Returns 0 if the hints do not show the start.
 std::int64_t find_recording_start(const RecordingHints& hints);
+
+// True if the file was written too quickly to show that its content is that recent. The start that
+// `is_growing` has allowed may be such, and one from a `segment_duration` of whole seconds is not.
+bool may_be_copy(std::int64_t start_ns, std::int64_t end_ns);
 
 // Returns `start_ns` unless it is 0 or after `end_ns`, and otherwise the start of a recording of
 // kAssumedRecordingDuration. Returns 0 if both are 0.

@@ -39,5 +39,15 @@ TEST(RecordingTest, EstimateHandlesUnknownAndExtremeTimes) {
   EXPECT_EQ(estimate_recording_start(INT64_MAX, INT64_MIN + 1), INT64_MIN);
 }
 
+TEST(RecordingTest, ShortSegmentIsNoCopy) {
+  for (const Duration duration : {Duration(9'970ms), Duration(10'030ms)}) {
+    const std::int64_t birth_time_ns = (kEnd - duration).count();
+    const std::int64_t start_ns = find_recording_start({birth_time_ns, kEnd.count(), 10s});
+    EXPECT_LE(start_ns, birth_time_ns);
+    EXPECT_FALSE(may_be_copy(start_ns, kEnd.count()));
+    EXPECT_TRUE(may_be_copy(birth_time_ns, kEnd.count()));
+  }
+}
+
 }  // namespace
 }  // namespace haul::upload

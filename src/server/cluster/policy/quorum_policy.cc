@@ -51,7 +51,7 @@ class HoldAddition : public std::enable_shared_from_this<HoldAddition> {
   // A deletion whose intent this list misses reads the hold afterwards.
   void list_versions() {
     visit_checked_pages(
-        context_, {.truck = hold_.truck, .name_prefix = hold_.name_prefix}, {},
+        context_, {.truck = hold_.truck, .name_prefix = hold_.get_common_prefix()}, {},
         [](const VersionKey&, const UploadState&) { return SyncGoal::kState; },
         [this](const VersionPage& page) {
           for (const ListedVersion& version : page.versions) count_version(version, false);

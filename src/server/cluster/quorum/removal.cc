@@ -34,8 +34,8 @@ class Removal : public std::enable_shared_from_this<Removal> {
     const UploadState& state = version.committed.state;
     return state.latest_attempt.is_set() && (state.is_live() || query_.includes_hidden) &&
            query_.filter.matches(catalog::make_catalog_entry(version.key, state, 0)) &&
-           meets_conditions(version) && !needs_fence(version) &&
-           (context_.archive != nullptr || !has_deletable_object(state));
+           !query_.is_dry_run && !has_later_attempt(version) && meets_conditions(version) &&
+           !needs_fence(version) && (context_.archive != nullptr || !has_deletable_object(state));
   }
 
  private:
@@ -59,6 +59,18 @@ class Removal : public std::enable_shared_from_this<Removal> {
       return callback_(
           make_error(ErrorCause::kNotFound, "{} does not exist", describe_filter(query_.filter)));
     }
+    if (query_.is_dry_run) {
+      std::uint64_t sequence = 0;
+      for (const ListedVersion& version : versions_)
+        sequence = std::max(sequence, version.committed.state.latest_attempt.ordinal.value);
+      return callback_(catalog::RemoveResult{.max_attempt_sequence = sequence});
+    }
+    if (std::ranges::any_of(versions_, std::bind_front(&Removal::has_later_attempt, this))) {
+      return callback_(
+          make_error(ErrorCause::kUnavailable,
+                     "{} was opened again after the command's read; repeat the removal",
+                     describe_filter(query_.filter)));
+    }
     const auto unfenced = std::ranges::find_if(
         versions_, [this](const ListedVersion& version) { return needs_fence(version); });
     if (unfenced != versions_.end()) return fence_version(*unfenced);
@@ -74,6 +86,12 @@ class Removal : public std::enable_shared_from_this<Removal> {
     delete_on_replica(context_, std::move(versions_),
                       {.keeps_objects = query_.keep_exported, .rules_revision = rules_revision_},
                       std::bind_front(&Removal::report_results, shared_from_this()));
+  }
+
+  [[nodiscard]] bool has_later_attempt(const ListedVersion& version) const {
+    const UploadState& state = version.committed.state;
+    return state.is_live() &&
+           state.latest_attempt.ordinal.value > query_.max_attempt_sequence.value_or(UINT64_MAX);
   }
 
   [[nodiscard]] bool meets_age_limit(const ListedVersion& version) const {

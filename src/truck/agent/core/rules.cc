@@ -9,9 +9,9 @@ namespace {
 
 constexpr std::size_t kMaxPipedLogCount = 65'536;
 
-bool matches_rule(const Rule& rule, const std::string& name) {
-  return rule.is_expendable ? rule.pattern.matches_file_explicitly(name)
-                            : rule.pattern.matches_file(name);
+bool matches_rule(const Rule& rule, const std::string& name, MatchUnit unit) {
+  return rule.is_expendable ? rule.pattern.matches_file_explicitly(name, unit)
+                            : rule.pattern.matches_file(name, unit);
 }
 
 }  // namespace
@@ -19,10 +19,17 @@ bool matches_rule(const Rule& rule, const std::string& name) {
 const Rule& RuleSet::find_rule(const std::string& name) const {
   if (const auto log = piped_log_rules.find(name); log != piped_log_rules.end()) return log->second;
   const std::optional<std::string> log_name = remove_rotation_time(name);
-  const auto match = std::ranges::find_if(rules, [&](const Rule& rule) {
-    return matches_rule(rule, name) || (log_name && matches_rule(rule, *log_name));
-  });
-  return match == rules.end() ? default_rule : *match;
+  const auto find_first_rule = [&](MatchUnit unit) -> const Rule& {
+    const auto match = std::ranges::find_if(rules, [&](const Rule& rule) {
+      return matches_rule(rule, name, unit) || (log_name && matches_rule(rule, *log_name, unit));
+    });
+    return match == rules.end() ? default_rule : *match;
+  };
+  const Rule& rule = find_first_rule(MatchUnit::kCodePoint);
+  if (!rule.is_expendable) return rule;
+  // A configuration does not tell for which release it was written, so both units must agree.
+  const Rule& bytewise_rule = find_first_rule(MatchUnit::kByte);
+  return bytewise_rule.is_expendable ? rule : bytewise_rule;
 }
 
 void RuleSet::add_piped_log(const std::string& name) const {

@@ -1,5 +1,7 @@
 #include "truck/agent/transfer/spool_inventory.h"
 
+#include "upload/protocol/recording.h"
+
 namespace haul::agent {
 namespace {
 
@@ -25,7 +27,8 @@ SpoolFileView make_view(const std::string& path, const std::string& name, const 
           file.stat.inode,
           /*log_number=*/std::nullopt,
           /*confirmed_size=*/std::nullopt,
-          file.find_recording_start_ns(),
+          upload::find_recording_start({file.stat.birth_time_ns, file.stat.modification_time_ns,
+                                        file.rule->segment_duration}),
           /*has_writer=*/false,
           file.volume_id};
 }
