@@ -8,6 +8,6 @@ one. `drain` exits with 0 at once and prints nothing, although neither file is s
 **Cause.** `src/truck/agent/transfer/drain_tracker.cc:106` counts only those inodes of the snapshot that are still queued, so a file that
 leaves unsaved counts as saved. A fix that records only the agent's own drops (`max_age`) does not cover this.
 
-**Test.** `test_drain_waits_for_a_file_that_is_compressed_meanwhile` in `tests/test_drain_results.py`, an expected failure.
+**Test.** `test_drain_waits_for_a_file_that_is_compressed_meanwhile` in `tests/test_drain_results.py`.
 
 **Fix.** Such a file is `deleted`. See [the design](../waiter-identities.md).

@@ -9,6 +9,6 @@ spool fills and blocks the program.
 **Cause.** `src/truck/agent/spool/scanner.cc:24` and `IgnoreList::is_ignored()` lack `remove_rotation_time()`, which rules and requests
 apply.
 
-**Test.** `test_negated_ignore_pattern_covers_the_rotated_parts` in `tests/test_piped_log_parts.py`, an expected failure.
+**Test.** `test_negated_ignore_pattern_covers_the_rotated_parts` in `tests/test_piped_log_parts.py`.
 
 **Fix.** A negated pattern also matches the parts of its log. Other patterns do not, so no file becomes ignored.

@@ -9,6 +9,6 @@ not complete, and has no event. With an `on_request` rule, a request waits for t
 (`:123`) waives the line feed only by size.
 
 **Test.** `test_idle_log_is_rotated_after_an_hour` and `test_log_without_line_feeds_is_rotated_after_an_hour` in
-`tests/test_piped_log_parts.py`, each, an expected failure.
+`tests/test_piped_log_parts.py`.
 
 **Fix.** The writer also wakes at the maximum age, and waits one more minute for the end of a line.

@@ -9,6 +9,6 @@ file stays on the truck, where an `expendable` rule may delete it again.
 **Cause.** `is_match()` (`src/truck/control/request_table.cc:127`) demands the pattern also of a file whose identity is in `open_files`. A
 followed log keeps its match through `logs`.
 
-**Test.** `test_request_saves_a_recording_that_is_renamed_at_its_end` in `tests/test_request_renamed_recording.py`, an expected failure.
+**Test.** `test_request_saves_a_recording_that_is_renamed_at_its_end` in `tests/test_request_renamed_recording.py`.
 
 **Fix.** A file that was open at the request keeps its match under any name.

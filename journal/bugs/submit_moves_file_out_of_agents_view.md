@@ -10,6 +10,6 @@ ends with the container.
 `src/truck/agent/pipeline_requests.cc:91` accepts the move without seeing the file. Nothing compares the directory's device and inode before
 the move.
 
-**Test.** `test_submit_keeps_a_file_that_the_agent_cannot_see` in `tests/test_submit_spool_identity.py`, an expected failure.
+**Test.** `test_submit_keeps_a_file_that_the_agent_cannot_see` in `tests/test_submit_spool_identity.py`.
 
 **Fix.** The caller compares the directory with the device and inode that the agent reports, and otherwise keeps the file and exits with 75. An agent of 0.3.0 reports none.

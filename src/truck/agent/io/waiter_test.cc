@@ -16,7 +16,7 @@ class WaiterTest : public AgentFixture {
     server_hooks_.handle_truck_report = [this](const auto&, const upload::TruckReport& report) {
       requests_ = report.requests;
     };
-    server_hooks_.list_documents = [this](const auto&) { return documents_; };
+    server_hooks_.list_documents = [this](auto&&...) { return documents_; };
     server_hooks_.accept_document = [](auto&&...) { return true; };
     kill_server(0);
     start_server(0);
