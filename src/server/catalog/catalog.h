@@ -75,11 +75,14 @@ struct VersionFilter {
   std::optional<upload::VersionId> upload_id;
 
   [[nodiscard]] bool matches(const CatalogEntry& entry) const;
+  auto operator<=>(const VersionFilter&) const = default;
 };
 
 struct VersionQuery {
   VersionFilter filter;
   bool allow_partial = false;
+
+  auto operator<=>(const VersionQuery&) const = default;
 };
 
 struct RemoveQuery {

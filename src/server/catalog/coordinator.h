@@ -1,10 +1,12 @@
 // The two interfaces between the coordinator of a server and its exporter. Both run on one thread.
 #pragma once
 
+#include <memory>
 #include <set>
 
 #include "server/catalog/archive_register.h"
 #include "server/catalog/chunk_archive.h"
+#include "server/catalog/content_group.h"
 #include "server/catalog/lock_report.h"
 #include "server/catalog/manifest_cursor.h"
 #include "server/catalog/segment_query.h"
@@ -26,6 +28,16 @@ struct Version {
 struct SizedVersion : Version {
   std::uint64_t committed_size = 0;
 };
+
+// One version, and other versions of its name. Concurrent reads share `related`, which is not null
+// and may include the version itself.
+template <typename Related>
+struct RelatedVersions {
+  SizedVersion version;
+  std::shared_ptr<const Related> related;
+};
+using VersionWithSiblings = RelatedVersions<ContentGroup>;
+using CompletedVersions = RelatedVersions<std::vector<Version>>;
 
 // A cluster, or a single server, that has used the archive.
 struct ArchivedCluster {
@@ -118,14 +130,16 @@ class Coordinator {
  public:
   virtual ~Coordinator() = default;
 
-  // The versions of key.name that have key.upload_id or `sha256`, tombstones included, from two
-  // current replicas. Each state is committed, and includes every commit that preceded the call.
-  // A version's hash is that of its Seal, or else its expected_sha256.
-  virtual void read_versions(upload::VersionKey key, std::optional<Sha256Digest> sha256,
-                             Callback<std::vector<SizedVersion>> callback) = 0;
-  // As read_versions(), for `key` and the versions of its name with that many completions or more.
+  // From two current replicas. The state is committed, and includes every commit that preceded the
+  // call. It is empty if the version is unknown. The cost does not depend on other versions.
+  virtual void read_version(upload::VersionKey key, Callback<SizedVersion> callback) = 0;
+  // Also reads, with the same guarantee, the versions of key.name that have `sha256`, tombstones
+  // included. A version's hash is that of its Seal, or else its expected_sha256.
+  virtual void read_with_siblings(upload::VersionKey key, Sha256Digest sha256,
+                                  Callback<VersionWithSiblings> callback) = 0;
+  // The same for the versions of key.name with that many completions or more.
   virtual void read_completed_versions(upload::VersionKey key, std::size_t min_completion_count,
-                                       Callback<std::vector<SizedVersion>> callback) = 0;
+                                       Callback<CompletedVersions> callback) = 0;
   // Succeeds once two replicas have merged `state`. Works on any server, also during a rebuild.
   virtual void commit_state(upload::VersionKey key, storage::UploadState state,
                             Callback<> callback) = 0;

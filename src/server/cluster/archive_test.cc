@@ -350,7 +350,7 @@ TEST(RepeatedRepairTest, ReadsOfBytesThatNobodyHasLeaveNoRepairPending) {
     ASSERT_TRUE(cluster.merge_state(index, file.key, state));
   }
   for (int count = 0; count < 100; ++count) {
-    cluster.get_node(0).read_versions(file.key, {}, [](const auto&) {});
+    cluster.get_node(0).read_version(file.key, [](const auto&) {});
     cluster.run_for(count < 50 ? 100ms : 2s);
   }
   for (std::size_t index = 0; index < 3; ++index) {

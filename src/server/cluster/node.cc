@@ -75,15 +75,19 @@ void Node::process(TimePoint now) { components_->process_inputs(now); }
 
 TimePoint Node::get_next_deadline() const { return components_->get_next_deadline(); }
 
-void Node::read_completed_versions(VersionKey key, std::size_t min_completion_count,
-                                   Callback<std::vector<catalog::SizedVersion>> callback) {
-  components_->catalog.read_completed_versions(std::move(key), min_completion_count,
-                                               std::move(callback));
+void Node::read_version(VersionKey key, Callback<catalog::SizedVersion> callback) {
+  components_->version_reader.read_version(std::move(key), std::move(callback));
 }
 
-void Node::read_versions(VersionKey key, std::optional<Sha256Digest> sha256,
-                         Callback<std::vector<catalog::SizedVersion>> callback) {
-  components_->catalog.read_versions(std::move(key), sha256, std::move(callback));
+void Node::read_with_siblings(VersionKey key, Sha256Digest sha256,
+                              Callback<catalog::VersionWithSiblings> callback) {
+  components_->version_reader.read_with_siblings(std::move(key), sha256, std::move(callback));
+}
+
+void Node::read_completed_versions(VersionKey key, std::size_t min_completion_count,
+                                   Callback<catalog::CompletedVersions> callback) {
+  components_->version_reader.read_completed_versions(std::move(key), min_completion_count,
+                                                      std::move(callback));
 }
 
 void Node::commit_state(VersionKey key, UploadState state, Callback<> callback) {

@@ -59,10 +59,11 @@ class Node final : public Task, public catalog::Coordinator {
   void process(TimePoint now) override;
   [[nodiscard]] TimePoint get_next_deadline() const override;
 
-  void read_versions(VersionKey key, std::optional<Sha256Digest> sha256,
-                     Callback<std::vector<catalog::SizedVersion>> callback) override;
+  void read_version(VersionKey key, Callback<catalog::SizedVersion> callback) override;
+  void read_with_siblings(VersionKey key, Sha256Digest sha256,
+                          Callback<catalog::VersionWithSiblings> callback) override;
   void read_completed_versions(VersionKey key, std::size_t min_completion_count,
-                               Callback<std::vector<catalog::SizedVersion>> callback) override;
+                               Callback<catalog::CompletedVersions> callback) override;
   void commit_state(VersionKey key, UploadState state, Callback<> callback) override;
   void restore_state(VersionKey key, UploadState state,
                      Callback<catalog::RestoreOutcome> callback) override;

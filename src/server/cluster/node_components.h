@@ -9,6 +9,7 @@
 #include "server/cluster/policy/quorum_policy.h"
 #include "server/cluster/quorum/entry_service.h"
 #include "server/cluster/quorum/quorum_catalog.h"
+#include "server/cluster/quorum/version_reader.h"
 #include "server/cluster/recovery/age_merger.h"
 #include "server/cluster/recovery/catch_up.h"
 #include "server/cluster/recovery/change_feed.h"
@@ -61,6 +62,7 @@ struct Node::Components {
   AgeMerger age_merger{context, catch_up_state};
   EntryService entry{context};
   QuorumCatalog catalog{context};
+  VersionReader version_reader{context};
   IntentTakeover takeover{context, catch_up_state};
   RetentionScan retention{context, catch_up_state};
   QuorumPolicy policy{context, retention};

@@ -153,20 +153,22 @@ class StoreExporter final : public Exporter {
       return purge_version(context_, manifests_, version.key, version.state.seal,
                            std::move(callback));
     }
-    read_committed_version(context_.coordinator, version.key, {},
-                           [callback](const Expected<CommittedVersion>& committed) {
-                             if (!committed) return callback(make_unexpected(committed.error()));
-                             const storage::UploadState& state = committed->version.state;
-                             std::vector<std::string> kept_keys;
-                             for (const storage::ExportRecord& object : state.exports) {
-                               if (object.status == storage::ObjectStatus::kDeleted) continue;
-                               if (object.attempt > state.kept_attempt) {
-                                 return callback(make_missing_target_error(object.key));
-                               }
-                               kept_keys.push_back(object.key);
-                             }
-                             callback(kept_keys);
-                           });
+    context_.coordinator.read_version(version.key,
+                                      [callback](const Expected<catalog::SizedVersion>& committed) {
+                                        if (!committed)
+                                          return callback(make_unexpected(committed.error()));
+                                        const storage::UploadState& state = committed->state;
+                                        std::vector<std::string> kept_keys;
+                                        for (const storage::ExportRecord& object : state.exports) {
+                                          if (object.status == storage::ObjectStatus::kDeleted)
+                                            continue;
+                                          if (object.attempt > state.kept_attempt) {
+                                            return callback(make_missing_target_error(object.key));
+                                          }
+                                          kept_keys.push_back(object.key);
+                                        }
+                                        callback(kept_keys);
+                                      });
   }
 
   void list_cataloged(catalog::SegmentQuery query,

@@ -242,7 +242,10 @@ class Deletion : public std::enable_shared_from_this<Deletion> {
   // One read of the batch spares the purge of most versions a read of its own.
   void read_tombstones() {
     if (context_.archive == nullptr || proposals_.size() == 1) return purge_versions();
-    read_checked_names(context_, proposals_.front().key, proposals_.back().key,
+    std::vector<VersionKey> keys;
+    keys.reserve(proposals_.size());
+    for (const RemovalProposal& proposal : proposals_) keys.push_back(proposal.key);
+    read_sole_versions(context_, keys,
                        [self = shared_from_this()](Expected<std::vector<ListedVersion>> versions) {
                          if (versions) self->find_sole_versions(*versions);
                          self->purge_versions();
@@ -250,15 +253,12 @@ class Deletion : public std::enable_shared_from_this<Deletion> {
   }
 
   void find_sole_versions(std::vector<ListedVersion>& versions) {
-    const auto get_name = [](const ListedVersion& version) -> const std::string& {
-      return version.key.name;
-    };
     for (std::size_t index = 0; index < proposals_.size(); ++index) {
       RemovalProposal& proposal = proposals_[index];
-      const auto namesakes = std::ranges::equal_range(versions, proposal.key.name, {}, get_name);
-      is_sole_version_[index] = namesakes.size() == 1 && namesakes.front().key == proposal.key &&
-                                namesakes.front().committed.state.is_removed();
-      if (is_sole_version_[index]) proposal.state = std::move(namesakes.front().committed.state);
+      const auto sole = std::ranges::lower_bound(versions, proposal.key, {}, &ListedVersion::key);
+      is_sole_version_[index] =
+          sole != versions.end() && sole->key == proposal.key && sole->committed.state.is_removed();
+      if (is_sole_version_[index]) proposal.state = std::move(sole->committed.state);
     }
   }
 

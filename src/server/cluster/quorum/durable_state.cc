@@ -5,23 +5,24 @@
 namespace haul::cluster {
 namespace {
 
-ListRequest make_range_request(const VersionKey& first_key, const VersionKey& last_key) {
-  ListRequest request{.truck = first_key.truck};
-  if (first_key.name == last_key.name) {
-    request.name = first_key.name;
-  } else {
-    request.after = storage::make_reservation_key(first_key.truck, first_key.name);
-  }
-  return request;
+// A page for several keys may have this many records for each. Beyond that, skipping to the next
+// key is cheaper than reading the records before it.
+constexpr std::size_t kMaxRecordCountPerKey = 16;
+
+// Receives the `after` of the page that would follow, and may raise it and lower `limit`. Returns
+// false if no further page is needed.
+using PagePlanner = std::function<bool(ListRequest&)>;
+
+std::uint32_t compute_page_limit(std::size_t key_count) {
+  return std::min(key_count * kMaxRecordCountPerKey, storage::kMaxPageSize);
 }
 
 enum class PageCheck : std::uint8_t { kNone, kComplete };
 
-void visit_pages(Context& context, PageCheck check, ListRequest request,
-                 std::optional<VersionKey> last_key, GoalSelector select_goal,
-                 std::function<void(VersionPage&)> visitor, Callback<> callback) {
-  request.limit = storage::kMaxPageSize;
-  auto handle_page = [&context, check, next_request = request, last_key = std::move(last_key),
+void visit_pages(Context& context, PageCheck check, ListRequest request, PagePlanner plan_page,
+                 GoalSelector select_goal, std::function<void(VersionPage&)> visitor,
+                 Callback<> callback) {
+  auto handle_page = [&context, check, next_request = request, plan_page = std::move(plan_page),
                       select_goal, visitor = std::move(visitor),
                       callback = std::move(callback)](Expected<VersionPage> page) mutable {
     if (!page) return callback(make_unexpected(page.error()));
@@ -34,8 +35,8 @@ void visit_pages(Context& context, PageCheck check, ListRequest request,
     }
     next_request.after = page->next;
     visitor(*page);
-    if (!next_request.after || (last_key && *next_request.after >= *last_key)) return callback({});
-    visit_pages(context, check, std::move(next_request), std::move(last_key),
+    if (!next_request.after || !plan_page(next_request)) return callback({});
+    visit_pages(context, check, std::move(next_request), std::move(plan_page),
                 std::move(select_goal), std::move(visitor), std::move(callback));
   };
   list_page(context, std::move(request), std::move(select_goal), std::move(handle_page));
@@ -56,8 +57,19 @@ void read_versions_by_key(Context& context, PageCheck check, const std::vector<V
           std::move(version.committed);
     }
   };
-  visit_pages(context, check, make_range_request(keys.front(), keys.back()), keys.back(),
-              select_goal, store_versions,
+  const auto plan_page = [versions](ListRequest& request) {
+    const auto next =
+        request.after ? std::ranges::upper_bound(*versions, *request.after, {}, &ListedVersion::key)
+                      : versions->begin();
+    if (next == versions->end()) return false;
+    if (next->key.name == versions->back().key.name) request.name = next->key.name;
+    request.after = std::max(request.after, find_preceding_key(next->key));
+    request.limit = next + 1 == versions->end() ? 1 : compute_page_limit(versions->end() - next);
+    return true;
+  };
+  ListRequest request{.truck = keys.front().truck};
+  plan_page(request);
+  visit_pages(context, check, std::move(request), plan_page, select_goal, store_versions,
               [versions, callback = std::move(callback)](const Expected<>& result) {
                 callback(result.map([&] { return std::move(*versions); }));
               });
@@ -87,7 +99,11 @@ void write_durable_state(Context& context, const VersionKey& key, const UploadSt
 void visit_checked_pages(Context& context, ListRequest request, std::optional<VersionKey> last_key,
                          GoalSelector select_goal, std::function<void(VersionPage&)> visitor,
                          Callback<> callback) {
-  visit_pages(context, PageCheck::kComplete, std::move(request), std::move(last_key),
+  request.limit = storage::kMaxPageSize;
+  auto precedes_last_key = [last_key = std::move(last_key)](const ListRequest& next_request) {
+    return !last_key || next_request.after < last_key;
+  };
+  visit_pages(context, PageCheck::kComplete, std::move(request), std::move(precedes_last_key),
               std::move(select_goal), std::move(visitor), std::move(callback));
 }
 
@@ -101,19 +117,53 @@ void read_unchecked_versions(Context& context, const std::vector<VersionKey>& ke
   read_versions_by_key(context, PageCheck::kNone, keys, std::move(callback));
 }
 
-void read_checked_names(Context& context, const VersionKey& first_key, VersionKey last_key,
+void read_sole_versions(Context& context, const std::vector<VersionKey>& keys,
                         Callback<std::vector<ListedVersion>> callback) {
-  last_key.upload_id.fill(UINT8_MAX);
-  const auto versions = std::make_shared<std::vector<ListedVersion>>();
-  visit_checked_pages(
-      context, make_range_request(first_key, last_key), last_key,
-      [](const VersionKey&, const UploadState&) { return SyncGoal::kState; },
-      [versions](VersionPage& page) {
-        std::ranges::move(page.versions, std::back_inserter(*versions));
-      },
-      [versions, callback = std::move(callback)](const Expected<>& result) {
-        callback(result.map([&] { return std::move(*versions); }));
-      });
+  struct Candidate {
+    std::string name;
+    std::size_t version_count = 0;
+    ListedVersion version;
+  };
+  const auto candidates = std::make_shared<std::vector<Candidate>>();
+  for (const VersionKey& key : keys) {
+    if (std::ranges::equal_range(keys, key.name, {}, &VersionKey::name).size() == 1)
+      candidates->push_back({key.name});
+  }
+  if (candidates->empty()) return callback(std::vector<ListedVersion>());
+  const auto select_goal = [candidates](const VersionKey& key, const UploadState&) {
+    return std::ranges::binary_search(*candidates, key.name, {}, &Candidate::name)
+               ? std::optional(SyncGoal::kState)
+               : std::nullopt;
+  };
+  const auto count_versions = [candidates](VersionPage& page) {
+    for (ListedVersion& version : page.versions) {
+      Candidate& candidate =
+          *std::ranges::lower_bound(*candidates, version.key.name, {}, &Candidate::name);
+      if (++candidate.version_count == 1) candidate.version = std::move(version);
+    }
+  };
+  const auto plan_page = [candidates](ListRequest& request) {
+    auto next = std::ranges::lower_bound(*candidates, request.after->name, {}, &Candidate::name);
+    if (next != candidates->end() && next->version_count > 1) ++next;
+    if (next == candidates->end()) return false;
+    request.after =
+        std::max(*request.after, storage::make_reservation_key(*request.truck, next->name));
+    request.limit = compute_page_limit(candidates->end() - next);
+    return true;
+  };
+  ListRequest request{.truck = keys.front().truck,
+                      .after = storage::make_root_key(keys.front().truck)};
+  plan_page(request);
+  visit_pages(context, PageCheck::kComplete, std::move(request), plan_page, select_goal,
+              count_versions,
+              [candidates, callback = std::move(callback)](const Expected<>& result) {
+                std::vector<ListedVersion> versions;
+                for (Candidate& candidate : *candidates) {
+                  if (candidate.version_count == 1)
+                    versions.push_back(std::move(candidate.version));
+                }
+                callback(result.map([&] { return std::move(versions); }));
+              });
 }
 
 }  // namespace haul::cluster

@@ -22,8 +22,9 @@ void read_checked_versions(Context& context, const std::vector<VersionKey>& keys
 // The same, but it accepts an incomplete history and a state that only one replica has.
 void read_unchecked_versions(Context& context, const std::vector<VersionKey>& keys,
                              Callback<std::vector<ListedVersion>> callback);
-// Returns at least the versions from the name of `first_key` to that of `last_key`, of one truck.
-void read_checked_names(Context& context, const VersionKey& first_key, VersionKey last_key,
+// For each name of `keys` that has exactly one version, returns that version, in key order. It
+// checks as read_checked_versions() does, and reads at most one page of a name with more.
+void read_sole_versions(Context& context, const std::vector<VersionKey>& keys,
                         Callback<std::vector<ListedVersion>> callback);
 
 }  // namespace haul::cluster

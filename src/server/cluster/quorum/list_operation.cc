@@ -397,17 +397,30 @@ void list_page(Context& context, ListRequest request, GoalSelector select_goal,
   context.start_operation(std::make_unique<PeerCheckWait>(context, std::move(start_listing)));
 }
 
-void list_all_pages(Context& context, const ListRequest& request, const GoalSelector& select_goal,
-                    Callback<VersionPage> callback) {
-  collect_pages(context, request, select_goal, {}, std::move(callback), ListScope::kQuorum);
+std::optional<VersionKey> find_preceding_key(VersionKey key) {
+  for (auto byte = key.upload_id.rbegin(); byte != key.upload_id.rend(); ++byte) {
+    if ((*byte)-- != 0) return key;
+  }
+  return std::nullopt;
 }
 
-void list_versions(Context& context, std::string truck, std::string name,
-                   const GoalSelector& select_goal, Callback<VersionPage> callback,
-                   ListScope scope) {
-  collect_pages(
-      context, {.truck = std::move(truck), .name = std::move(name), .limit = storage::kMaxPageSize},
-      select_goal, {}, std::move(callback), scope);
+void list_versions(Context& context, const catalog::VersionFilter& filter,
+                   const GoalSelector& select_goal, Callback<VersionPage> callback, ListScope scope,
+                   bool tolerates_segment_error) {
+  ListRequest request{.truck = filter.truck,
+                      .name = filter.name,
+                      .limit = storage::kMaxPageSize,
+                      .tolerates_segment_error = tolerates_segment_error};
+  if (!filter.upload_id)
+    return collect_pages(context, request, select_goal, {}, std::move(callback), scope);
+  request.after = find_preceding_key({filter.truck, filter.name, *filter.upload_id});
+  request.limit = 1;
+  list_page(
+      context, std::move(request),
+      [select_goal, id = *filter.upload_id](const VersionKey& key, const UploadState& state) {
+        return key.upload_id == id ? select_goal(key, state) : std::nullopt;
+      },
+      std::move(callback), scope);
 }
 
 }  // namespace haul::cluster

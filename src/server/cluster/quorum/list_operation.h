@@ -48,13 +48,13 @@ enum class ListScope : std::uint8_t {
 void list_page(Context& context, ListRequest request, GoalSelector select_goal,
                Callback<VersionPage> callback, ListScope scope = ListScope::kQuorum);
 
-// Returns all pages as one.
-void list_all_pages(Context& context, const ListRequest& request, const GoalSelector& select_goal,
-                    Callback<VersionPage> callback);
+// The `after` of a page that can begin with `key`. Empty if no upload id is lower.
+std::optional<VersionKey> find_preceding_key(VersionKey key);
 
-// Returns every selected version of one name, as one page.
-void list_versions(Context& context, std::string truck, std::string name,
+// Returns the selected versions of the filter's name as one page, whatever their hashes. With
+// filter.upload_id, it reads no other version.
+void list_versions(Context& context, const catalog::VersionFilter& filter,
                    const GoalSelector& select_goal, Callback<VersionPage> callback,
-                   ListScope scope = ListScope::kQuorum);
+                   ListScope scope = ListScope::kQuorum, bool tolerates_segment_error = false);
 
 }  // namespace haul::cluster

@@ -6,7 +6,6 @@
 #include "server/cluster/quorum/list_operation.h"
 #include "server/cluster/quorum/read_operation.h"
 #include "server/cluster/quorum/removal.h"
-#include "server/cluster/quorum/segment_reads.h"
 #include "server/storage/upgrade_ordinals.h"
 
 namespace haul::cluster {
@@ -58,7 +57,7 @@ std::vector<CatalogEntry> make_candidates(const catalog::VersionQuery& query,
   if (std::ranges::none_of(entries, is_later_send)) return entries;
   std::erase_if(entries, [&](const CatalogEntry& entry) {
     const UploadState& state =
-        std::ranges::find(versions, entry.key, &ListedVersion::key)->committed.state;
+        std::ranges::lower_bound(versions, entry.key, {}, &ListedVersion::key)->committed.state;
     return state.manifest && state.manifest->stream == catalog::kTimeKeyedStream &&
            state.archived_attempt.ordinal == entry.ordinal && entry.ordinal.get_epoch() > 0;
   });
@@ -71,7 +70,6 @@ Expected<CatalogEntry> select_replicated_version(const catalog::VersionQuery& qu
   HAUL_TRY(entry);
   const auto version = std::ranges::find(versions, entry->key, &ListedVersion::key);
   if (version->write_back_failure) return make_unexpected(*version->write_back_failure);
-  if (!entry->is_complete()) entry->read_state = std::make_shared<Sha256State>();
   if (entry->is_complete() && !version->committed.state.exports.empty())
     entry->found_state = std::make_shared<const UploadState>(version->committed.state);
   return entry;
@@ -85,30 +83,41 @@ bool supersedes_segments(const catalog::VersionQuery& query, const CatalogEntry&
          (entry.is_complete() || !query.filter.sha256);
 }
 
-Expected<std::vector<catalog::SizedVersion>> extract_states(VersionPage page) {
-  std::vector<catalog::SizedVersion> states;
-  for (ListedVersion& version : page.versions) {
-    if (version.write_back_failure) return make_unexpected(*version.write_back_failure);
-    states.push_back(
-        {{std::move(version.key), std::move(version.committed.state)}, version.committed.size});
+Expected<CatalogEntry> select_from_page(const catalog::VersionQuery& query,
+                                        const VersionPage& page) {
+  Expected<CatalogEntry> entry = select_replicated_version(query, page.versions);
+  if (page.segment_error && !(entry && supersedes_segments(query, *entry, page)))
+    return make_unexpected(*page.segment_error);
+  if (!entry && entry.error().cause == ErrorCause::kNotFound) {
+    entry.error() = page.history_error.value_or(entry.error());
   }
-  return states;
+  if (entry && page.history_error && page.current_attempts &&
+      !page.current_attempts->contains({entry->key, entry->ordinal})) {
+    return make_unexpected(*page.history_error);
+  }
+  return entry;
 }
 
-// A forgotten version with the same name and content still keeps others from its object's key.
-void add_forgotten_sibling(Context& context, const VersionKey& marker, VersionPage page,
-                           const Callback<std::vector<catalog::SizedVersion>>& callback) {
-  const auto root = page.roots.find(marker.truck);
-  if (root == page.roots.end() || !root->second.root.highest_removed_ordinal.is_assigned())
-    return callback(extract_states(std::move(page)));
-  storage::AgedRoot aged_root = root->second;
-  find_cataloged(context, std::move(aged_root), {marker}, SegmentReader::kQuery,
-                 [marker, callback, page = std::move(page)](
-                     const Expected<catalog::CatalogedVersions>& found) mutable {
-                   if (!found) return callback(make_unexpected(found.error()));
-                   if (found->front()) page.versions.push_back({marker});
-                   callback(extract_states(std::move(page)));
-                 });
+void find_latest_version(Context& context, const catalog::VersionQuery& query,
+                         std::vector<Callback<CatalogEntry>> callbacks,
+                         std::function<void()> finish_read) {
+  const auto select_goal = [query](const VersionKey& key, const UploadState& state) {
+    // A version without a Seal or a tombstone cannot affect a query for complete ones.
+    const bool has_tombstone = state.removed_attempt.is_set();
+    return require_bytes_if((query.allow_partial || state.seal || has_tombstone) &&
+                            query.filter.matches(catalog::make_catalog_entry(key, state, 0)));
+  };
+  auto answer_requests = [query, callbacks = std::move(callbacks),
+                          finish_read = std::move(finish_read)](const Expected<VersionPage>& page) {
+    finish_read();
+    Expected<CatalogEntry> entry = page.and_then(std::bind_front(select_from_page, query));
+    for (const Callback<CatalogEntry>& callback : callbacks) {
+      if (entry && !entry->is_complete()) entry->read_state = std::make_shared<Sha256State>();
+      callback(entry);
+    }
+  };
+  list_versions(context, query.filter, select_goal, std::move(answer_requests), ListScope::kQuorum,
+                /*tolerates_segment_error=*/true);
 }
 
 // Advances `state` over the bytes. Returns false if their source has another prefix.
@@ -123,35 +132,12 @@ bool extends_prefix(Sha256State& state, const ReadResult& read) {
 
 }  // namespace
 
+QuorumCatalog::QuorumCatalog(Context& context)
+    : context_(context),
+      version_searches_(context, std::bind_front(find_latest_version, std::ref(context))) {}
+
 void QuorumCatalog::find_version(catalog::VersionQuery query, Callback<CatalogEntry> callback) {
-  context_.post_event([this, query = std::move(query), callback = std::move(callback)] {
-    const auto select_goal = [query](const VersionKey& key, const UploadState& state) {
-      // A version without a Seal or a tombstone cannot affect a query for complete ones.
-      const bool has_tombstone = state.removed_attempt.is_set();
-      return require_bytes_if((query.allow_partial || state.seal || has_tombstone) &&
-                              query.filter.matches(catalog::make_catalog_entry(key, state, 0)));
-    };
-    list_all_pages(
-        context_,
-        {.truck = query.filter.truck,
-         .name = query.filter.name,
-         .limit = storage::kMaxPageSize,
-         .tolerates_segment_error = true},
-        select_goal, [query, callback](const Expected<VersionPage>& page) {
-          if (!page) return callback(make_unexpected(page.error()));
-          Expected<CatalogEntry> entry = select_replicated_version(query, page->versions);
-          if (page->segment_error && !(entry && supersedes_segments(query, *entry, *page)))
-            return callback(make_unexpected(*page->segment_error));
-          if (!entry && entry.error().cause == ErrorCause::kNotFound) {
-            entry.error() = page->history_error.value_or(entry.error());
-          }
-          if (entry && page->history_error && page->current_attempts &&
-              !page->current_attempts->contains({entry->key, entry->ordinal})) {
-            return callback(make_unexpected(*page->history_error));
-          }
-          callback(std::move(entry));
-        });
-  });
+  version_searches_.add_request(std::move(query), std::move(callback));
 }
 
 void QuorumCatalog::read_data(CatalogEntry entry, std::uint64_t offset,
@@ -247,56 +233,15 @@ void QuorumCatalog::remove_batch(std::vector<catalog::RemoveQuery> queries,
 void QuorumCatalog::check_locks(VersionKey key, Callback<catalog::LockReport> callback) {
   context_.post_event([this, key = std::move(key), callback = std::move(callback)] {
     if (context_.archive == nullptr) return callback(catalog::LockReport{});
-    const auto select_goal = [key](const VersionKey& other, const UploadState&) {
-      return other == key ? std::optional(SyncGoal::kState) : std::nullopt;
-    };
-    list_versions(context_, key.truck, key.name, select_goal,
-                  [this, key, callback](const Expected<VersionPage>& page) {
-                    if (!page) return callback(make_unexpected(page.error()));
-                    const UploadState state = page->versions.empty()
-                                                  ? UploadState{}
-                                                  : page->versions.front().committed.state;
-                    context_.archive->check_locks({key, state}, context_.defer_callback(callback));
-                  });
-  });
-}
-
-void QuorumCatalog::read_completed_versions(VersionKey key, std::size_t min_completion_count,
-                                            Callback<std::vector<catalog::SizedVersion>> callback) {
-  context_.post_event([=, this, key = std::move(key), callback = std::move(callback)] {
-    const auto select_goal = [key, min_completion_count](
-                                 const VersionKey& other,
-                                 const UploadState& state) -> std::optional<SyncGoal> {
-      if (other == key)
-        return state.has_pending_intent() ? SyncGoal::kState : require_bytes_if(true);
-      if (state.completions.size() >= min_completion_count) return SyncGoal::kState;
-      return std::nullopt;
-    };
-    list_versions(context_, key.truck, key.name, select_goal,
-                  [callback](Expected<VersionPage> page) {
-                    callback(std::move(page).and_then(extract_states));
-                  });
-  });
-}
-
-void QuorumCatalog::read_versions(VersionKey key, std::optional<Sha256Digest> sha256,
-                                  Callback<std::vector<catalog::SizedVersion>> callback) {
-  context_.post_event([this, key = std::move(key), sha256, callback = std::move(callback)] {
-    const auto select_goal = [key, sha256](const VersionKey& other, const UploadState& state) {
-      // Unreadable bytes must not delay their own removal.
-      if (other == key && state.has_pending_intent()) return std::optional(SyncGoal::kState);
-      return require_bytes_if(
-          other == key ||
-          (sha256 && catalog::make_catalog_entry(other, state, 0).sha256 == sha256));
-    };
-    list_versions(context_, key.truck, key.name, select_goal,
-                  [this, key, sha256, callback](Expected<VersionPage> page) {
-                    if (page && sha256)
-                      return add_forgotten_sibling(context_,
-                                                   catalog::make_content_marker(key, *sha256),
-                                                   std::move(*page), callback);
-                    callback(std::move(page).and_then(extract_states));
-                  });
+    list_versions(
+        context_, {.truck = key.truck, .name = key.name, .upload_id = key.upload_id},
+        [](const VersionKey&, const UploadState&) { return SyncGoal::kState; },
+        [this, key, callback](const Expected<VersionPage>& page) {
+          if (!page) return callback(make_unexpected(page.error()));
+          const UploadState state =
+              page->versions.empty() ? UploadState{} : page->versions.front().committed.state;
+          context_.archive->check_locks({key, state}, context_.defer_callback(callback));
+        });
   });
 }
 

@@ -2,14 +2,14 @@
 #pragma once
 
 #include "server/catalog/catalog.h"
-#include "server/cluster/core/context.h"
+#include "server/cluster/quorum/read_batcher.h"
 
 namespace haul::cluster {
 
 // Each call only posts an event, so it may come from outside Node::process().
 class QuorumCatalog final : public catalog::Catalog {
  public:
-  explicit QuorumCatalog(Context& context) : context_(context) {}
+  explicit QuorumCatalog(Context& context);
 
   void find_version(catalog::VersionQuery query, Callback<catalog::CatalogEntry> callback) override;
   void read_data(catalog::CatalogEntry entry, std::uint64_t offset,
@@ -20,14 +20,10 @@ class QuorumCatalog final : public catalog::Catalog {
   void remove_batch(std::vector<catalog::RemoveQuery> queries,
                     Callback<std::vector<Expected<catalog::RemoveResult>>> callback) override;
   void check_locks(VersionKey key, Callback<catalog::LockReport> callback) override;
-  // See catalog::Coordinator.
-  void read_versions(VersionKey key, std::optional<Sha256Digest> sha256,
-                     Callback<std::vector<catalog::SizedVersion>> callback);
-  void read_completed_versions(VersionKey key, std::size_t min_completion_count,
-                               Callback<std::vector<catalog::SizedVersion>> callback);
 
  private:
   Context& context_;
+  ReadBatcher<catalog::VersionQuery, Callback<catalog::CatalogEntry>> version_searches_;
 };
 
 }  // namespace haul::cluster

@@ -25,7 +25,7 @@ class Removal : public std::enable_shared_from_this<Removal> {
                  ? std::optional(SyncGoal::kState)
                  : std::nullopt;
     };
-    list_versions(context_, query_.filter.truck, query_.filter.name, select_goal,
+    list_versions(context_, query_.filter, select_goal,
                   std::bind_front(&Removal::handle_versions, shared_from_this()), scope_);
   }
 

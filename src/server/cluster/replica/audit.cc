@@ -22,11 +22,9 @@ void read_version_with_segments(Context& context, const VersionKey& key,
                [&context, key, callback](Expected<CommittedVersion, SyncFailure> version) {
                  if (!version || version->root_number == 0 || storage::is_reservation_key(key))
                    return callback(std::move(version));
-                 const auto select_goal = [key](const VersionKey& other, const UploadState&) {
-                   return other == key ? std::optional(SyncGoal::kBytes) : std::nullopt;
-                 };
                  list_versions(
-                     context, key.truck, key.name, select_goal,
+                     context, {.truck = key.truck, .name = key.name, .upload_id = key.upload_id},
+                     [](const VersionKey&, const UploadState&) { return SyncGoal::kBytes; },
                      [callback, indexed = std::move(*version)](const Expected<VersionPage>& page) {
                        if (!page) return callback(make_unexpected(SyncFailure{page.error()}));
                        const bool is_listed =

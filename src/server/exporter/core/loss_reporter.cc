@@ -2,8 +2,6 @@
 
 #include <spdlog/spdlog.h>
 
-#include "server/exporter/core/version_rules.h"
-
 namespace haul::exporter {
 namespace {
 
@@ -12,11 +10,10 @@ constexpr Duration kLossRetryInterval = 5s;
 }  // namespace
 
 void LossReporter::report_loss(const Loss& loss) {
-  const auto handle_version = [this, loss](const Expected<CommittedVersion>& committed) {
-    if (committed ? committed->version.state.has_pending_intent()
-                  : committed.error().is_temporary()) {
+  const auto handle_version = [this, loss](const Expected<catalog::SizedVersion>& committed) {
+    if (committed ? committed->state.has_pending_intent() : committed.error().is_temporary()) {
       unconfirmed_losses_.insert_or_assign(loss.object.key, loss);
-    } else if (!committed || !committed->version.state.is_covered(loss.object.attempt)) {
+    } else if (!committed || !committed->state.is_covered(loss.object.attempt)) {
       const std::uint64_t key_hash = absl::HashOf(loss.object.key);
       if (counted_revisions_.find_value(key_hash) >= loss.object.revision) return;
       counted_revisions_.set_value(key_hash, loss.object.revision);
@@ -24,7 +21,7 @@ void LossReporter::report_loss(const Loss& loss) {
       spdlog::error("{}", loss.message);
     }
   };
-  read_committed_version(coordinator_, loss.key, {}, handle_version);
+  coordinator_.read_version(loss.key, handle_version);
 }
 
 void LossReporter::process(TimePoint now) {

@@ -55,11 +55,11 @@ bool may_delete_objects(const UploadState& state, const storage::Attempt& owner)
 void plan_content_key(const std::string& key, const CommittedVersion& committed, bool is_kept,
                       DeletionPlan& plan) {
   const UploadState& state = committed.version.state;
-  if (find_export_record(state, key) == nullptr) {
-    for (const UploadState& sibling : committed.siblings) {
-      if (sibling.is_live() || find_export_record(sibling, key) != nullptr) return;
-      is_kept |= sibling.kept_attempt.is_set();
-    }
+  if (committed.group && find_export_record(state, key) == nullptr) {
+    const catalog::ContentGroup& group = *committed.group;
+    const upload::VersionId& id = committed.version.key.upload_id;
+    if (group.has_live_sibling(id) || group.has_recording_sibling(id, key)) return;
+    is_kept |= group.has_keeping_sibling(id);
   }
   (is_kept ? plan.kept_keys : plan.deleted_keys).insert(key);
 }
@@ -69,20 +69,20 @@ void plan_content_key(const std::string& key, const CommittedVersion& committed,
 void read_committed_version(catalog::Coordinator& coordinator, const upload::VersionKey& key,
                             const std::optional<upload::Seal>& expected_seal,
                             const storage::Callback<CommittedVersion>& callback) {
-  coordinator.read_versions(
-      key, expected_seal ? std::optional(expected_seal->sha256) : std::nullopt,
-      [=, &coordinator](Expected<std::vector<catalog::SizedVersion>> versions) {
-        if (!versions) return callback(make_unexpected(versions.error()));
-        CommittedVersion committed{{key}};
-        for (catalog::SizedVersion& version : *versions) {
-          if (version.key == key) committed.size = version.committed_size;
-          (version.key == key ? committed.version.state : committed.siblings.emplace_back()) =
-              std::move(version.state);
-        }
-        const std::optional<upload::Seal>& seal = committed.version.state.seal;
-        if (!seal || seal == expected_seal) return callback(std::move(committed));
-        read_committed_version(coordinator, key, seal, callback);
-      });
+  const auto check_seal = [=, &coordinator](Expected<catalog::VersionWithSiblings> read) {
+    if (!read) return callback(make_unexpected(read.error()));
+    const std::optional<upload::Seal>& seal = read->version.state.seal;
+    if (seal && seal != expected_seal)
+      return read_committed_version(coordinator, key, seal, callback);
+    callback(CommittedVersion{{key, std::move(read->version.state)},
+                              std::move(read->related),
+                              read->version.committed_size});
+  };
+  if (expected_seal) return coordinator.read_with_siblings(key, expected_seal->sha256, check_seal);
+  coordinator.read_version(key, [check_seal](Expected<catalog::SizedVersion> version) {
+    if (!version) return check_seal(make_unexpected(version.error()));
+    check_seal(catalog::VersionWithSiblings{std::move(*version)});
+  });
 }
 
 const ExportRecord* find_export_record(const UploadState& state, const std::string& object_key) {
@@ -139,10 +139,8 @@ const ExportRecord* find_retained_object(const UploadState& state) {
 }
 
 bool is_key_reused(const CommittedVersion& committed, const std::string& object_key) {
-  return std::ranges::any_of(committed.siblings, [&](const UploadState& sibling) {
-    const ExportRecord* object = find_export_record(sibling, object_key);
-    return object != nullptr && !sibling.is_covered(object->attempt);
-  });
+  return committed.group &&
+         committed.group->has_owning_sibling(committed.version.key.upload_id, object_key);
 }
 
 ExportRecord plan_complete_object(const KeyLayout& layout, const CommittedVersion& committed) {
@@ -159,7 +157,8 @@ ExportRecord plan_complete_object(const KeyLayout& layout, const CommittedVersio
   }
   // Only a tombstone from format 1 precedes a migrated attempt, and that deletes nothing.
   const bool is_only_version =
-      committed.siblings.empty() && !state.is_endangered({}, attempt) &&
+      !(committed.group && committed.group->has_sibling(key.upload_id)) &&
+      !state.is_endangered({}, attempt) &&
       (!state.removed_attempt.is_set() ||
        (is_migrated(attempt) && state.kept_attempt == state.removed_attempt));
   return {.key = is_only_version

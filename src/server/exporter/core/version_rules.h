@@ -13,11 +13,13 @@ namespace haul::exporter {
 // What two current replicas know about a version.
 struct CommittedVersion {
   catalog::Version version;
-  std::vector<storage::UploadState> siblings;  // The other versions with its name and hash.
+  // The versions with its name and hash. May be null if there is no other.
+  std::shared_ptr<const catalog::ContentGroup> group;
   std::uint64_t size = 0;
 };
 
-// Reads again if the committed Seal is not `expected_seal`, since the siblings depend on it.
+// Reads again if the committed Seal is not `expected_seal`, since the group depends on it. A caller
+// that applies no rule for keys uses Coordinator::read_version(), which lists no other version.
 void read_committed_version(catalog::Coordinator& coordinator, const upload::VersionKey& key,
                             const std::optional<upload::Seal>& expected_seal,
                             const storage::Callback<CommittedVersion>& callback);

@@ -121,11 +121,11 @@ class ManifestChecker::Check final : public Operation<std::uint64_t> {
 
   // This disk's state may have changes that were never committed.
   void read_state() {
-    read_committed_version(context_.coordinator, version_.key, version_.state.seal,
-                           bind_success_step([this](CommittedVersion committed) {
-                             version_ = std::move(committed.version);
-                             write_manifest();
-                           }));
+    context_.coordinator.read_version(version_.key,
+                                      bind_success_step([this](const catalog::Version& committed) {
+                                        version_ = committed;
+                                        write_manifest();
+                                      }));
   }
 
   void write_manifest() {

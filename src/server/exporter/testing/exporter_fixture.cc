@@ -5,45 +5,59 @@
 namespace haul::exporter {
 namespace {
 
-// Returns the version `key`, and the others of its name whose merged state passes `is_selected`.
+// Returns the version `key`, and what `add_version` has collected from all versions of its name.
+template <typename Related>
 void scan_versions(storage::Store& store, ScriptedCoordinator& coordinator,
-                   const upload::VersionKey& key, std::uint64_t max_size,
-                   const std::function<bool(const storage::UploadState&)>& is_selected,
-                   const Callback<std::vector<catalog::SizedVersion>>& callback) {
+                   const upload::VersionKey& key,
+                   const std::function<void(Related&, const catalog::Version&)>& add_version,
+                   const Callback<catalog::RelatedVersions<Related>>& callback) {
   if (!coordinator.has_read_quorum)
     return callback(make_error(ErrorCause::kUnavailable, "no quorum"));
   store.scan_records(
       {.truck = key.truck, .name = key.name},
-      [=, &coordinator](const Expected<storage::ScanPage>& page) {
-        std::vector<catalog::SizedVersion> versions;
+      [=, &coordinator,
+       max_size = coordinator.max_committed_size](const Expected<storage::ScanPage>& page) {
+        catalog::SizedVersion own{{key}};
+        const auto related = std::make_shared<Related>();
         for (const storage::UploadRecord& record : page.value().records) {
-          const auto state =
-              storage::merge_states(record.state, coordinator.peer_states[record.key]);
-          if (record.key == key || is_selected(state)) {
-            versions.push_back({{record.key, state}, std::min(state.get_known_size(), max_size)});
-          }
+          const catalog::Version version{
+              record.key, storage::merge_states(record.state, coordinator.peer_states[record.key])};
+          if (record.key == key)
+            own = {version, std::min(version.state.get_known_size(), max_size)};
+          add_version(*related, version);
         }
-        callback(versions);
+        callback(catalog::RelatedVersions<Related>{own, related});
       });
 }
 
 }  // namespace
 
-void ScriptedCoordinator::read_versions(upload::VersionKey key, std::optional<Sha256Digest> sha256,
-                                        Callback<std::vector<catalog::SizedVersion>> callback) {
-  const auto has_content = [sha256](const storage::UploadState& state) {
-    return state.seal && state.seal->sha256 == sha256;
-  };
-  scan_versions(harness_.get_store(), *this, key, max_committed_size, has_content, callback);
+void ScriptedCoordinator::read_version(upload::VersionKey key,
+                                       Callback<catalog::SizedVersion> callback) {
+  scan_versions<std::monostate>(
+      harness_.get_store(), *this, key, [](auto&, const auto&) {},
+      [callback](const auto& read) {
+        callback(read.map([](const auto& versions) { return versions.version; }));
+      });
 }
 
-void ScriptedCoordinator::read_completed_versions(
-    upload::VersionKey key, std::size_t min_completion_count,
-    Callback<std::vector<catalog::SizedVersion>> callback) {
-  const auto is_completed = [min_completion_count](const storage::UploadState& state) {
-    return state.completions.size() >= min_completion_count;
+void ScriptedCoordinator::read_with_siblings(upload::VersionKey key, Sha256Digest sha256,
+                                             Callback<catalog::VersionWithSiblings> callback) {
+  const auto add_sibling = [sha256](catalog::ContentGroup& group, const catalog::Version& version) {
+    if (version.state.seal && version.state.seal->sha256 == sha256)
+      group.add_version(version.key.upload_id, version.state);
   };
-  scan_versions(harness_.get_store(), *this, key, UINT64_MAX, is_completed, callback);
+  scan_versions<catalog::ContentGroup>(harness_.get_store(), *this, key, add_sibling, callback);
+}
+
+void ScriptedCoordinator::read_completed_versions(upload::VersionKey key,
+                                                  std::size_t min_completion_count,
+                                                  Callback<catalog::CompletedVersions> callback) {
+  using Versions = std::vector<catalog::Version>;
+  const auto add_completed = [=](Versions& versions, const catalog::Version& version) {
+    if (version.state.completions.size() >= min_completion_count) versions.push_back(version);
+  };
+  scan_versions<Versions>(harness_.get_store(), *this, key, add_completed, callback);
 }
 
 void ScriptedCoordinator::commit_state(upload::VersionKey key, storage::UploadState state,

@@ -20,10 +20,11 @@ class ScriptedCoordinator final : public catalog::Coordinator {
  public:
   explicit ScriptedCoordinator(storage::testing::StoreHarness& harness) : harness_(harness) {}
 
-  void read_versions(upload::VersionKey key, std::optional<Sha256Digest> sha256,
-                     Callback<std::vector<catalog::SizedVersion>> callback) override;
+  void read_version(upload::VersionKey key, Callback<catalog::SizedVersion> callback) override;
+  void read_with_siblings(upload::VersionKey key, Sha256Digest sha256,
+                          Callback<catalog::VersionWithSiblings> callback) override;
   void read_completed_versions(upload::VersionKey key, std::size_t min_completion_count,
-                               Callback<std::vector<catalog::SizedVersion>> callback) override;
+                               Callback<catalog::CompletedVersions> callback) override;
   void commit_state(upload::VersionKey key, storage::UploadState state,
                     Callback<> callback) override;
   void find_peer_copy(upload::VersionKey key, upload::Seal, Callback<bool> callback) override {

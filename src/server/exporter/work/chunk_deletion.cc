@@ -43,13 +43,9 @@ std::optional<storage::ExportRecord> find_adopted_object(const storage::UploadSt
 
 void read_state(Context& context, const upload::VersionKey& key,
                 Callback<storage::UploadState> callback) {
-  context.coordinator.read_versions(
-      key, std::nullopt,
-      [key, callback =
-                std::move(callback)](const Expected<std::vector<catalog::SizedVersion>>& versions) {
-        if (!versions) return callback(make_unexpected(versions.error()));
-        const auto version = std::ranges::find(*versions, key, &catalog::SizedVersion::key);
-        callback(version != versions->end() ? version->state : storage::UploadState());
+  context.coordinator.read_version(
+      key, [callback = std::move(callback)](const Expected<catalog::SizedVersion>& version) {
+        callback(version.map([](const catalog::Version& found) { return found.state; }));
       });
 }
 

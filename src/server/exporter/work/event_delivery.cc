@@ -1,8 +1,8 @@
 #include "server/exporter/work/event_delivery.h"
 
 #include <algorithm>
-#include <functional>
 #include <iterator>
+#include <memory>
 #include <vector>
 
 #include "server/exporter/core/operation.h"
@@ -43,30 +43,35 @@ class EventDelivery final : public Operation<> {
         manifests_(manifests),
         version_{std::move(key)} {}
 
+  // The order needs a read of the name that follows the commit of these completions. With an
+  // archive, a ready event has one that is long committed.
   void start() {
-    read_name(2, [this] {
-      // The order needs a read that follows the commit of these completions. With an archive, a
-      // ready event has one that is long committed.
-      const bool may_repeat = version_.state.completions.size() > 1 && has_random_id(version_);
-      if (!may_repeat && context_.target) return send_event(0);
-      read_name(may_repeat ? 1 : 2, [this] { send_event(0); });
-    });
+    if (!context_.target) {
+      return context_.coordinator.read_version(
+          version_.key, bind_success_step([this](const catalog::Version& version) {
+            version_ = version;
+            read_name();
+          }));
+    }
+    context_.coordinator.read_completed_versions(
+        version_.key, 2, bind_success_step([this](const catalog::CompletedVersions& versions) {
+          version_ = versions.version;
+          completed_versions_ = versions.related;
+          may_repeat() ? read_name() : send_event(0);
+        }));
   }
 
  private:
-  // Only the first read sets `version_`.
-  void read_name(std::size_t min_completion_count, std::function<void()> next_step) {
+  [[nodiscard]] bool may_repeat() const {
+    return version_.state.completions.size() > 1 && has_random_id(version_);
+  }
+
+  void read_name() {
     context_.coordinator.read_completed_versions(
-        version_.key, min_completion_count,
-        bind_success_step([this, next_step = std::move(next_step)](
-                              const std::vector<catalog::SizedVersion>& versions) {
-          other_versions_.clear();
-          for (const catalog::Version& version : versions) {
-            if (version.key != version_.key) other_versions_.push_back(version);
-            if (version.key == version_.key && !has_read_version_) version_ = version;
-          }
-          has_read_version_ = true;
-          next_step();
+        version_.key, may_repeat() ? 1 : 2,
+        bind_success_step([this](const catalog::CompletedVersions& versions) {
+          completed_versions_ = versions.related;
+          send_event(0);
         }));
   }
 
@@ -74,7 +79,8 @@ class EventDelivery final : public Operation<> {
   [[nodiscard]] bool is_repetition(const Completion& completion, const Completion& other) const {
     if (&completion == &other || !is_same_save(version_, completion.attempt, other.attempt))
       return false;
-    return std::ranges::none_of(other_versions_, [&](const catalog::Version& version) {
+    return std::ranges::none_of(*completed_versions_, [&](const catalog::Version& version) {
+      if (version.key == version_.key) return false;
       return std::ranges::any_of(version.state.completions, [&](const Completion& between) {
         return other.attempt < between.attempt && between.attempt < completion.attempt;
       });
@@ -107,7 +113,8 @@ class EventDelivery final : public Operation<> {
   [[nodiscard]] std::vector<CompletionEvent> list_superseding_events(
       const storage::Attempt& attempt) const {
     std::vector<CompletionEvent> events;
-    for (const catalog::Version& version : other_versions_) {
+    for (const catalog::Version& version : *completed_versions_) {
+      if (version.key == version_.key) continue;
       const std::vector<Completion>& completions = version.state.completions;
       const auto later = std::ranges::upper_bound(completions, attempt, {}, &Completion::attempt);
       if (later != completions.begin() && later != completions.end() &&
@@ -169,9 +176,8 @@ class EventDelivery final : public Operation<> {
   Context& context_;
   ManifestWriter& manifests_;
   catalog::Version version_;
-  bool has_read_version_ = false;
-  std::vector<catalog::Version> other_versions_;  // Of its name.
-  std::vector<CompletionEvent> events_;           // Of one completion; the last is sent first.
+  std::shared_ptr<const std::vector<catalog::Version>> completed_versions_;  // Of its name.
+  std::vector<CompletionEvent> events_;  // Of one completion; the last is sent first.
   bool has_delivered_ = false;
   Expected<> result_;
 };

@@ -80,10 +80,10 @@ class RecordVerification final : public Operation<VerificationResult> {
   // It precedes the read, since a replica frees its copy only after it has recorded the new object.
   void find_copy(const ExportRecord& object, const Error& error) {
     auto read_state = bind_success_step([this, object, error](bool has_peer_copy) {
-      read_committed_version(context_.coordinator, key_, record_.state.seal,
-                             bind_success_step([=, this](const CommittedVersion& committed) {
-                               handle_defect(object, error, committed.version.state, has_peer_copy);
-                             }));
+      context_.coordinator.read_version(
+          key_, bind_success_step([=, this](const catalog::Version& committed) {
+            handle_defect(object, error, committed.state, has_peer_copy);
+          }));
     });
     if (object.is_partial || !object.sha256 || record_.copy.is_verified())
       return read_state(Expected<bool>(false));

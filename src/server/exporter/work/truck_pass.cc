@@ -213,12 +213,12 @@ class TruckPass final : public Operation<> {
                                   state.removal_intent != storage::RemovalIntent();
       if (!may_have_entry || belongs_in_segments(item)) return callback({});
       // This disk's state may have changes that were never committed.
-      read_committed_version(
-          context_.coordinator, item.record.key, state.seal,
-          context_.defer_callback([callback, write_entry](Expected<CommittedVersion> committed) {
-            committed ? write_entry(std::move(committed->version))
-                      : callback(make_unexpected(committed.error()));
-          }));
+      context_.coordinator.read_version(
+          item.record.key, context_.defer_callback(
+                               [callback, write_entry](Expected<catalog::SizedVersion> committed) {
+                                 committed ? write_entry(std::move(*committed))
+                                           : callback(make_unexpected(committed.error()));
+                               }));
     };
     run_steps(items_.size() + policy_records_.size(), kMaxStoreCallCount, write_manifest,
               context_.defer_callback(bind_step([this](const Expected<>& result) {

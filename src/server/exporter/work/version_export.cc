@@ -33,13 +33,25 @@ class VersionExport final : public Operation<> {
   // before it is in the state that is read here (models/evict.m, models/archive.m).
   void start() {
     if (may_evict_) context_.store.begin_eviction(record_.key);
-    read_committed_version(
-        context_.coordinator, record_.key, record_.state.seal,
-        bind_success_step([this](const CommittedVersion& committed) { select_object(committed); }));
+    if (record_.state.is_complete() && needs_object(record_.state, record_.copy))
+      return read_with_siblings();
+    context_.coordinator.read_version(
+        record_.key, bind_success_step([this](const catalog::SizedVersion& version) {
+          select_object({.version = version, .size = version.committed_size},
+                        /*has_read_siblings=*/false);
+        }));
   }
 
  private:
-  void select_object(const CommittedVersion& committed) {
+  // Only the choice of a complete object's key needs them.
+  void read_with_siblings() {
+    read_committed_version(context_.coordinator, record_.key, record_.state.seal,
+                           bind_success_step([this](const CommittedVersion& committed) {
+                             select_object(committed, /*has_read_siblings=*/true);
+                           }));
+  }
+
+  void select_object(const CommittedVersion& committed, bool has_read_siblings) {
     if (const Expected<> writable = context_.archive.check_writable(); !writable) {
       return finish(writable);
     }
@@ -57,7 +69,10 @@ class VersionExport final : public Operation<> {
                                                                      : check_object();
     }
     if (!needs_object(state, record_.copy)) return merge_local_state();
-    if (state.is_complete()) return write_object(plan_complete_object(layout_, committed));
+    if (state.is_complete()) {
+      return has_read_siblings ? write_object(plan_complete_object(layout_, committed))
+                               : read_with_siblings();
+    }
     // An export record raises the size that queries return, even after the loss of its object
     // (models/prefix.m).
     if (record_.copy.get_stored_size() > committed.size) {
@@ -105,13 +120,12 @@ class VersionExport final : public Operation<> {
   // A removal commits its intent and then lists these, so one of the two sees the other.
   void check_removal(const storage::ExportRecord& object) {
     if (!context_.target->may_have_locks()) return write_object(object);
-    read_committed_version(
-        context_.coordinator, record_.key, version_.state.seal,
-        bind_success_step([this, object](const CommittedVersion& committed) {
-          if (committed.version.state.removal_intent == version_.state.removal_intent) {
+    context_.coordinator.read_version(
+        record_.key, bind_success_step([this, object](const catalog::Version& committed) {
+          if (committed.state.removal_intent == version_.state.removal_intent) {
             return write_object(object);
           }
-          version_ = committed.version;
+          version_ = committed;
           merge_local_state();
         }));
   }

@@ -195,8 +195,7 @@ void WorkPlanner::run_export(const storage::UploadRecord& record, Callback<> cal
   if (!needs_object(record.state, record.copy)) {
     return export_version(context_, manifests_, checker_, record, std::move(callback));
   }
-  auto check_write = [this, key = record.key, seal = record.state.seal,
-                      removed_attempt = record.state.removed_attempt,
+  auto check_write = [this, key = record.key, removed_attempt = record.state.removed_attempt,
                       retry_count = context_.target->get_retry_count(),
                       callback = std::move(callback)](const Expected<>& result) {
     const auto finish_export = [this, key, callback, result](bool may_be_late) {
@@ -204,11 +203,10 @@ void WorkPlanner::run_export(const storage::UploadRecord& record, Callback<> cal
       callback(result);
     };
     if (!result || context_.target->get_retry_count() != retry_count) return finish_export(true);
-    read_committed_version(
-        context_.coordinator, key, seal,
-        context_.defer_callback([finish_export,
-                                 removed_attempt](const Expected<CommittedVersion>& committed) {
-          finish_export(!committed || committed->version.state.removed_attempt > removed_attempt);
+    context_.coordinator.read_version(
+        key, context_.defer_callback([finish_export, removed_attempt](
+                                         const Expected<catalog::SizedVersion>& committed) {
+          finish_export(!committed || committed->state.removed_attempt > removed_attempt);
         }));
   };
   export_version(context_, manifests_, checker_, record,
