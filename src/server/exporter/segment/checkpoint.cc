@@ -16,6 +16,38 @@ namespace {
 using catalog::ManifestCursors;
 
 constexpr std::size_t kMaxReadCount = 8;
+// At most this many replaced checkpoints are in memory.
+constexpr std::size_t kReadBatchSize = 32;
+
+bool includes_cursors(const Checkpoint& checkpoint, const Checkpoint& other) {
+  const ManifestCursors cursors = get_cursors(checkpoint);
+  return std::ranges::all_of(other.cursors, [&](const catalog::ManifestCursor& cursor) {
+    const auto own = cursors.find(cursor.stream);
+    return own != cursors.end() && own->second >= cursor.number;
+  });
+}
+
+// `successors` have later keys. They need not include replaced ones, since whatever replaces those
+// also repeats their claims. `claim` is null if it is damaged.
+bool is_replaced(const std::string& key, const Checkpoint* claim,
+                 const std::vector<const Checkpoint*>& successors, std::uint32_t partition_count) {
+  std::vector<bool> is_covered(partition_count);
+  for (const Checkpoint* checkpoint : successors) {
+    if (checkpoint->partition_count != partition_count ||
+        checkpoint->number <= parse_key_number(key) ||
+        (claim != nullptr && !includes_cursors(*checkpoint, *claim)))
+      continue;
+    for (const std::uint32_t partition : checkpoint->partitions) {
+      if (partition < partition_count) is_covered[partition] = true;
+    }
+  }
+  const auto has_cover = [&](std::uint32_t partition) {
+    return partition < partition_count && is_covered[partition];
+  };
+  return claim != nullptr && claim->partition_count == partition_count
+             ? std::ranges::all_of(claim->partitions, has_cover)
+             : std::ranges::count(is_covered, false) == 0;
+}
 
 // The keys ascend with the numbers, and a checkpoint is deleted only after a later one is written.
 // A listing therefore finds one of the two.
@@ -26,26 +58,50 @@ class CheckpointRead final : public Operation<Checkpoints> {
 
   void start() {
     keys_.clear();
+    unreplaced_.clear();
     list_page("");
   }
 
  private:
   void list_page(const std::string& after) {
-    context_.target->list_objects(
-        context_.archive.get_layout().get_checkpoint_prefix(), after,
-        bind_success_step([this](const KeyPage& page) {
-          std::ranges::copy_if(page.keys, std::back_inserter(keys_), [](const std::string& key) {
-            return parse_key_number(key).has_value();
-          });
-          if (page.is_truncated) return list_page(page.keys.back());
-          run_steps(keys_.size(), kMaxReadCount,
-                    std::bind_front(&CheckpointRead::read_object, this),
-                    bind_step([this](const Expected<>& result) { handle_objects(result); }));
-        }));
+    context_.target->list_objects(context_.archive.get_layout().get_checkpoint_prefix(), after,
+                                  bind_success_step([this](const KeyPage& page) {
+                                    std::ranges::copy_if(page.keys, std::back_inserter(keys_),
+                                                         [](const std::string& key) {
+                                                           return parse_key_number(key).has_value();
+                                                         });
+                                    if (page.is_truncated) return list_page(page.keys.back());
+                                    read_batch(keys_.size());
+                                  }));
   }
 
-  void read_object(std::size_t index, const Callback<>& callback) {
-    const std::string& key = keys_[index];
+  // From the newest to the oldest, since Object Lock may keep thousands of replaced ones.
+  void read_batch(std::size_t end_index) {
+    if (end_index == 0) return handle_objects({});
+    const std::size_t first_index = end_index - std::min(end_index, kReadBatchSize);
+    run_steps(
+        end_index - first_index, kMaxReadCount,
+        [this, first_index](std::size_t index, const Callback<>& callback) {
+          read_object(keys_[first_index + index], callback);
+        },
+        context_.defer_callback(bind_step([this, first_index, end_index](const Expected<>& result) {
+          if (!result) return handle_objects(result);
+          for (std::size_t index = end_index; index > first_index; --index)
+            drop_replaced_claims(keys_[index - 1]);
+          read_batch(first_index);
+        })));
+  }
+
+  void drop_replaced_claims(const std::string& key) {
+    std::shared_ptr<const Checkpoint>& checkpoint = known_[key];
+    if (!checkpoint || checkpoint->partitions.empty()) return;
+    if (!is_replaced(key, checkpoint.get(), unreplaced_, checkpoint->partition_count))
+      return unreplaced_.push_back(checkpoint.get());
+    checkpoint = std::make_shared<const Checkpoint>(
+        Checkpoint{.number = checkpoint->number, .partition_count = checkpoint->partition_count});
+  }
+
+  void read_object(const std::string& key, const Callback<>& callback) {
     if (known_[key]) return callback({});
     context_.target->get_object(
         key, 0, kMaxCatalogObjectSize, [this, key, callback](const Expected<ObjectRange>& range) {
@@ -77,15 +133,8 @@ class CheckpointRead final : public Operation<Checkpoints> {
   Checkpoints known_;
   std::vector<std::string> keys_;
   std::vector<std::string> previous_keys_;
+  std::vector<const Checkpoint*> unreplaced_;  // In `known_`.
 };
-
-bool includes_cursors(const Checkpoint& checkpoint, const Checkpoint& other) {
-  const ManifestCursors cursors = get_cursors(checkpoint);
-  return std::ranges::all_of(other.cursors, [&](const catalog::ManifestCursor& cursor) {
-    const auto own = cursors.find(cursor.stream);
-    return own != cursors.end() && own->second >= cursor.number;
-  });
-}
 
 ManifestCursors intersect_cursors(ManifestCursors cursors, const ManifestCursors& other) {
   std::erase_if(cursors, [&](const auto& cursor) { return !other.contains(cursor.first); });
@@ -151,28 +200,16 @@ ManifestCursors compute_horizon(const Checkpoints& checkpoints) {
 std::vector<std::string> list_replaced_checkpoints(const Checkpoints& checkpoints,
                                                    std::uint32_t partition_count) {
   std::vector<std::string> keys;
-  for (auto older = checkpoints.begin(); older != checkpoints.end(); ++older) {
-    const Checkpoint* claim = older->second.get();
-    std::vector<bool> is_covered(partition_count);
-    for (auto newer = std::next(older); newer != checkpoints.end(); ++newer) {
-      const Checkpoint* checkpoint = newer->second.get();
-      if (checkpoint == nullptr || checkpoint->partition_count != partition_count ||
-          checkpoint->number <= parse_key_number(older->first) ||
-          (claim != nullptr && !includes_cursors(*checkpoint, *claim)))
-        continue;
-      for (const std::uint32_t partition : checkpoint->partitions) {
-        if (partition < partition_count) is_covered[partition] = true;
-      }
-    }
-    const auto has_cover = [&](std::uint32_t partition) {
-      return partition < partition_count && is_covered[partition];
-    };
-    if (claim != nullptr && claim->partition_count == partition_count
-            ? std::ranges::all_of(claim->partitions, has_cover)
-            : std::ranges::count(is_covered, false) == 0) {
-      keys.push_back(older->first);
+  std::vector<const Checkpoint*> unreplaced;
+  for (auto entry = checkpoints.rbegin(); entry != checkpoints.rend(); ++entry) {
+    const auto& [key, checkpoint] = *entry;
+    if (is_replaced(key, checkpoint.get(), unreplaced, partition_count)) {
+      keys.push_back(key);
+    } else if (checkpoint && checkpoint->partition_count == partition_count) {
+      unreplaced.push_back(checkpoint.get());
     }
   }
+  std::ranges::reverse(keys);
   return keys;
 }
 

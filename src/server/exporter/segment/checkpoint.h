@@ -34,7 +34,8 @@ struct Checkpoint {
 // By key. One that is damaged is null.
 using Checkpoints = std::map<std::string, std::shared_ptr<const Checkpoint>>;
 
-// Returns all that the archive has. It does not read those in `known` again.
+// Returns all that the archive has. It does not read those in `known` again. One that later ones
+// replace keeps only its number and partition count, and so has the effect of a deleted one.
 void read_checkpoints(Context& context, Checkpoints known, Callback<Checkpoints> callback);
 // It sets the number.
 void write_checkpoint(Context& context, const Checkpoints& existing, Checkpoint checkpoint,

@@ -43,6 +43,7 @@ void ScriptedCoordinator::read_version(upload::VersionKey key,
 
 void ScriptedCoordinator::read_with_siblings(upload::VersionKey key, Sha256Digest sha256,
                                              Callback<catalog::VersionWithSiblings> callback) {
+  ++sibling_read_count;
   const auto add_sibling = [sha256](catalog::ContentGroup& group, const catalog::Version& version) {
     if (version.state.seal && version.state.seal->sha256 == sha256)
       group.add_version(version.key.upload_id, version.state);

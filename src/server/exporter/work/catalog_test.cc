@@ -269,6 +269,51 @@ TEST_F(CatalogTest, TheScrubChecksOnlyTheObjectsThatAListingDoesNotConfirm) {
             20U);
 }
 
+TEST_F(CatalogTest, KeepsNoClaimsOfReplacedCheckpointsInMemory) {
+  constexpr std::uint32_t kCheckpointCount = 300;
+  SeededRandom random(1);
+  Context context(config_,
+                  {harness_->get_store(), *coordinator_, harness_->get_disk(), random, &*target_},
+                  harness_->get_time());
+  context.archive.set_identified();
+  context.archive.set_readable({.cluster_id = {2}});
+  struct JobTask final : Task {
+    explicit JobTask(storage::JobQueue& queue) : jobs(queue) {}
+    void process(TimePoint now) override { jobs.run_callbacks(now); }
+    [[nodiscard]] TimePoint get_next_deadline() const override {
+      return jobs.has_callbacks() ? TimePoint{} : kNever;
+    }
+    storage::JobQueue& jobs;
+  } job_task(context.jobs);
+  harness_->set_extra_tasks({&*target_, &*context.target, &job_task});
+  const auto read_all = [&](const Checkpoints& known) {
+    return harness_
+        ->wait_for_result<Checkpoints>([&](auto done) { read_checkpoints(context, known, done); })
+        .value();
+  };
+  // Partition 2 has only the first checkpoint.
+  Checkpoints checkpoints;
+  for (std::uint32_t index = 0; index < kCheckpointCount; ++index) {
+    const std::uint32_t partition = index == 0 ? 2 : index % 2;
+    const Checkpoint checkpoint{.partition_count = 3,
+                                .partitions = {partition},
+                                .cursors = {{1, index + 5}},
+                                .roots = {{std::to_string(partition), {.number = index + 1}}}};
+    ASSERT_TRUE(harness_->wait_for_result<void>(
+        [&](auto done) { write_checkpoint(context, checkpoints, checkpoint, done); }));
+    checkpoints = read_all(checkpoints);
+  }
+  EXPECT_EQ(count_reads("/t/"), kCheckpointCount);
+  for (const Checkpoints& read : {checkpoints, read_all({})}) {
+    EXPECT_EQ(std::ranges::count_if(read, [](auto& entry) { return !entry.second->roots.empty(); }),
+              3);
+    EXPECT_EQ(list_replaced_checkpoints(read, 3).size(), kCheckpointCount - 3);
+    EXPECT_EQ(compute_horizon(read), (catalog::ManifestCursors{{1, 5}}));
+    EXPECT_EQ(merge_roots(read).at("1").number, kCheckpointCount);
+  }
+  harness_->set_extra_tasks({});
+}
+
 TEST(CheckpointTest, TheHorizonNeedsEveryPartitionAndOutlivesADeletion) {
   Checkpoints checkpoints;
   const auto add_checkpoint = [&](std::uint32_t partition_count,

@@ -35,6 +35,18 @@ TEST_F(ExportTest, NeedsOneRequestPerSmallFileAndSharesManifests) {
   EXPECT_LT(bucket_.objects.size(), 220U);
 }
 
+TEST_F(ExportTest, ReadsTheSiblingsOnlyToChooseTheKey) {
+  config_.evict = false;
+  restart_server();
+  const TestFile file = export_file(make_test_file("log", 100));
+  EXPECT_EQ(coordinator_->sibling_read_count, 1U);
+  config_.evict = true;
+  restart_server();
+  run_for(2h);
+  EXPECT_FALSE(has_copy(file));
+  EXPECT_EQ(coordinator_->sibling_read_count, 1U);
+}
+
 TEST_F(ExportTest, ReplacesAnObjectThatWasAlteredInTransit) {
   bucket_.checks_checksums = false;
   for (const std::size_t size : {kPartSize, 3 * kPartSize}) {
