@@ -3,6 +3,7 @@
 import json
 import os
 import shutil
+import time
 
 import pytest
 
@@ -184,15 +185,38 @@ def test_renewal_names_a_forgotten_truck_whose_certificate_has_expired(testbed):
     assert "1 wait for their trucks" in result.stdout
 
 
-def test_step_of_a_confirmed_truck_clock_expires_no_server(testbed):
+@pytest.mark.parametrize("is_restarted", [False, True])
+def test_step_of_a_truck_clock_expires_a_server_that_has_agreed_with_it(testbed, is_restarted):
+    """The truck cannot tell this from the correction of a clock that an expired server shares."""
     testbed.run_haul("credentials", "issue", "--dir", testbed.authority_directory, "--role",
                      "server", "--name", "server-1", "--days", 5,
                      "--output", testbed.get_credentials("server")).check_returncode()
     server = testbed.start_server()
     agent = Agent(Route(testbed, server, ["--network", "udp", "--server", server.address]))
-    for clock_offset in ("+0d", "+10d"):
-        agent.add_file("clip", 1000)
-        agent.start(wrapper=["env", f"LD_PRELOAD={FAKETIME_LIBRARY}", f"FAKETIME={clock_offset}",
-                             "FAKETIME_DONT_FAKE_MONOTONIC=1", "NO_FAKE_STAT=1"])
-        agent.wait_until_empty()
+    clock_path = testbed.make_path("clock")
+    wrapper = ["env", f"LD_PRELOAD={FAKETIME_LIBRARY}", f"FAKETIME_TIMESTAMP_FILE={clock_path}",
+               "FAKETIME_NO_CACHE=1", "FAKETIME_DONT_FAKE_MONOTONIC=1", "NO_FAKE_STAT=1"]
+
+    def set_clock(offset):
+        staged_path = testbed.make_path("staged-clock")
+        staged_path.write_text(offset)
+        staged_path.rename(clock_path)
+
+    set_clock("+0d")
+    agent.add_file("first", 1000)
+    agent.start(wrapper=wrapper)
+    agent.wait_until_empty()
+    set_clock("+10d")
+    if is_restarted:
         assert agent.process.stop() == 0
+        agent.start(wrapper=wrapper)
+    else:
+        time.sleep(1)  # For so long, an open connection relies on its last check.
+    agent.add_file("second", 1000)
+    wait_until(lambda: "expired" in agent.process.read_stderr() or not agent.list_files(),
+               "the refusal")
+    assert agent.list_files() == {"second"}
+    assert agent.process.stop() == 0
+    set_clock("+0d")
+    agent.start(wrapper=wrapper)
+    agent.wait_until_empty()

@@ -6,13 +6,13 @@ import pytest
 
 from harness import wait_until
 from harness.ingest_tier import IngestTier
-from test_expected_failures import check_promise, expect_failure, poll_condition
+from test_expected_failures import check_promise, poll_condition
 
 CONFIGURATION = 'rule = [{pattern = "*.mp4", on_request = true}]\n'
 
 
 @pytest.mark.threaded
-@expect_failure()
+@pytest.mark.parametrize("has_trigger", [False, True])
 def test_configuration_is_not_absent_while_its_last_holder_is_down(testbed, has_trigger):
     tier = IngestTier(testbed, "", 4)
     *wiped_servers, holder, stale = tier.servers

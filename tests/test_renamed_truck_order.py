@@ -3,9 +3,11 @@
 import shutil
 import signal
 
+import pytest
+
 from harness import open_route
 from harness.agents import Agent
-from test_expected_failures import check_promise, expect_failure
+from test_expected_failures import check_promise
 
 EPOCH_SHIFT = 32
 MAX_ATTEMPT_COUNT = 10
@@ -36,7 +38,7 @@ def start_agents_with_equal_epochs(route):
     raise RuntimeError(f"the epochs differ in {MAX_ATTEMPT_COUNT} attempts")
 
 
-@expect_failure()
+@pytest.mark.parametrize("has_trigger", [False, True])
 def test_file_that_a_renamed_agent_saves_is_the_latest_version(testbed, has_trigger):
     """The trigger is a reload in place of a restart."""
     route = open_route(testbed)

@@ -1,10 +1,12 @@
 """Orders that an agent of the previous release has rejected, after its upgrade."""
 
+import pytest
+
 from harness import open_route
 from harness.admin_api import call_api
 from harness.agents import Agent
 from harness.releases import get_previous_binary
-from test_expected_failures import check_promise, expect_failure, poll_condition
+from test_expected_failures import check_promise, poll_condition
 from test_fleet_control import configure_trucks, wait_for_document
 
 KIND = "fleet_configuration"
@@ -12,7 +14,7 @@ KIND = "fleet_configuration"
 CONFIGURATION = '[[rule]]\npattern = "*.mp4"\non_request = true\nsegment_duration = "1m"\n'
 
 
-@expect_failure()
+@pytest.mark.parametrize("has_trigger", [False, True])
 def test_upgraded_agent_applies_a_configuration_with_a_new_key(testbed, has_trigger):
     """The trigger is that the order precedes the upgrade."""
     new_binary, old_binary = testbed.binary, get_previous_binary()

@@ -1,14 +1,14 @@
-# Two empty voters deny an order that a third still has
+# Two empty disks confirmed that an order is absent
 
-**Found by.** Independent test of replication.
+**Found by:** independent test of the core
 
-**How it shows.** One of four servers is down while `fleet configure` succeeds. Two others then get empty disks, and start together with the
-first while the fourth, which has the order, is down. `fleet configuration` exits with 0 and prints no configuration, until the fourth returns.
-One copy survives, so the answer must be "unavailable". With one empty disk the answer is right.
+**How it showed:** With its last holder down, `fleet configuration` exited with 0 and printed nothing.
 
-**Cause.** A voter counts as current once it has fetched from a majority of the others (`DocumentReplicator::finish_fetch`, `update_progress`),
-also from one whose disk is as empty as its own. An empty disk, unlike an old one, can be recognized.
+**Cause:** A fetch from a peer with an empty disk counted towards catching up.
 
-**Test.** `test_configuration_is_not_absent_while_its_last_holder_is_down`.
+**Fix:** A new disk counts only once it has caught up, among only new disks, or once every voter has answered.
 
-Open.
+**Rejected, and cost:** A marker on the disk would also cover a second start before the catch-up, but would make every idle server
+look used. After the loss of several disks, orders wait for the absent voters.
+
+**Test:** tests/test_orders_after_two_empty_voters.py.

@@ -6,7 +6,7 @@
 
 **Cause.** The fix of [agent_accepts_expired_server](agent_accepts_expired_server.md).
 
-**Partial fix.** When a server's time is within 300 s of the system clock, the agent stores the date of the boot, with the boot's id.
+**Partial fix, [later undone](expired_server_stays_accepted.md).** When a server's time is within 300 s of the system clock, the agent stores the date of the boot, with the boot's id.
 For the rest of that boot, certificates expire by that date plus the uptime, including suspends, if the system clock is later.
 That reproduction passes again.
 
@@ -26,6 +26,4 @@ refuses, and loses nothing.
   one. That takes a signature over a fresh nonce by an unexpired key, which is what a server with a longer certificate gives.
 - Ignoring a clock that the kernel calls unsynchronized. A right clock is so after each boot, and for as long as NTP is blocked.
 
-**Test.** `test_step_of_a_confirmed_truck_clock_expires_no_server` and
-`TruckClockTest.StepExpiresNoCertificateAfterAServerHasAgreedWithTheClock`. The rest:
-`test_agent_with_a_fast_clock_saves_its_file`.
+**Test.** `test_agent_with_a_fast_clock_saves_its_file`.

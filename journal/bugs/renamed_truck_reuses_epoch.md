@@ -1,15 +1,14 @@
-# A renamed truck uses an epoch of its previous name
+# A renamed agent's file was not the latest version
 
-**Found by:** independent test of the operator's tools
+**Found by:** independent test of operations
 
-**How it shows:** A running spare agent gets a truck's credentials and a reload. If its epoch equals that truck's latest
-one, its files get ordinals that the former agent has used. It deletes a saved file from the spool, while `get` returns
-the former agent's earlier version of that name, with exit code 0.
+**How it showed:** A running spare took another truck's credentials by a reload, and `get` returned the former agent's file.
 
-**Cause:** `RemoteControl::check_truck_name` (`src/truck/agent/remote_control.cc`) forgets the orders, but keeps the
-epoch, which the servers have reserved for the previous name. `InstanceTable::check_epoch` replaces only an epoch that is
-below the servers'.
+**Cause:** It kept the epoch that was reserved for its old name.
 
-**Test:** `test_file_that_a_renamed_agent_saves_is_the_latest_version` in tests/test_renamed_truck_order.py.
+**Fix:** A new name ends the epoch, as a restart does.
 
-**Open.**
+**Rejected, and cost:** An order that moves a running agent to another cluster keeps the epoch too. Ending it at each change of
+`servers` would stop uploads while replicas are down; that case is untested.
+
+**Test:** tests/test_renamed_truck_order.py.

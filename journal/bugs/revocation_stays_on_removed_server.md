@@ -1,16 +1,14 @@
-# A revocation stays on a server outside the map
+# A list on a removed server revoked nothing elsewhere
 
-**Found by:** independent test of the operator's tools
+**Found by:** independent test of operations
 
-**How it shows:** A spare, or a server that keeps running after `cluster remove`, is ready and serves commands. A
-`crl.pem` that is installed there is reloaded and counted, without a warning. No member learns of it, so the revoked
-truck keeps saving files.
+**How it showed:** The server reloaded it without a warning, and the revoked truck saved a file.
 
-**Cause:** A member fetches lists only from the servers of the map (`RevocationReplicator::handle_request` and
-`handle_digest` in `src/server/fleet/revocation_replicator.cc`), although the authority's signature needs no trusted
-sender. `AccessControl::compute_state` likewise reads `revoked_trucks` only of the map's servers.
+**Cause:** Servers fetch only from those in the map.
 
-**Test:** `test_list_on_a_ready_server_without_a_warning_applies_everywhere` in
-tests/test_revocation_on_removed_server.py.
+**Fix:** A server that is not in service sends its signed lists to each peer that lacks them. The peer verifies them.
 
-**Open.**
+**Rejected, and cost:** Lists above 1 MiB are not sent, and the log says so. `revoked_trucks` is unsigned, and still applies only
+from servers in the map.
+
+**Test:** tests/test_revocation_on_removed_server.py.

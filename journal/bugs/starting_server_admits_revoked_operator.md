@@ -14,7 +14,8 @@ exceed the table's limit, and a fetch continues past the documents that do not f
 
 **Rejected and remaining:** Waiting for both peers of three would stop uploads with one server down. `haul status` must
 explain a server without peers, so `/v1/status` and `/v1/trucks` do not wait. A starting server [lists no
-trucks](starting_server_denies_trucks_to_old_client.md); a running one that is cut off still shows its reports to a holder whose revocation it lacks.
+trucks](starting_server_denies_trucks_to_old_client.md); one that is cut off
+[no longer does either](cut_off_server_serves_revoked_operator.md).
 
 **Cost:** A server that restarts in a minority accepts no truck; before, one peer sufficed. With three servers that is the
 same. A request waits for one round trip between servers if the last was over 0.5 s ago.

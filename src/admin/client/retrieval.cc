@@ -7,6 +7,7 @@
 #include "admin/client/client_pool.h"
 #include "admin/client/json_fields.h"
 #include "admin/client/truck_pages.h"
+#include "base/path_pattern.h"
 #include "base/text.h"
 #include "base/time.h"
 #include "server/api/fleet_requests.h"
@@ -213,6 +214,31 @@ Expected<> write_changes(Client& client, std::vector<TruckRequest>& requests,
   return {};
 }
 
+// An agent of release 0.2 reads a name without a wildcard only as that of a file, and one glob
+// cannot give it both meanings without selecting other files.
+void check_unmatched_requests(Client& client, const std::string& pattern_text,
+                              std::vector<TruckRequest>& requests) {
+  const Expected<PathPattern> pattern = PathPattern::parse(pattern_text);
+  if (!pattern || pattern->list_equivalent_globs(false) == pattern->list_equivalent_globs(true))
+    return;
+  std::set<std::string> trucks;
+  for (const TruckRequest& request : requests) {
+    if (!request.result && request.result.error().cause == ErrorCause::kNotFound)
+      trucks.insert(request.truck);
+  }
+  auto versions = fetch_truck_texts(client, trucks, "agent_version");
+  for (TruckRequest& request : requests) {
+    if (!trucks.contains(request.truck)) continue;
+    if (!versions) {
+      request.result = make_unexpected(versions.error());
+    } else if ((*versions)[request.truck].starts_with("0.2.")) {
+      request.result = make_error(ErrorCause::kFailed,
+                                  "no file has that name, but an agent of release 0.2 does not "
+                                  "look for a directory; for one, end the pattern with a slash");
+    }
+  }
+}
+
 // A truck without a match fails only if no other has one.
 Expected<> combine_results(const std::vector<TruckRequest>& requests) {
   if (requests.size() == 1) return requests.front().result;
@@ -303,7 +329,11 @@ Expected<> create_requests(Client& client, const std::vector<std::string>& truck
     for (TruckRequest& request : requests) {
       if (request.is_open()) open_requests.push_back(&request);
     }
-    if (!should_wait || open_requests.empty()) return combine_results(requests);
+    if (!should_wait || open_requests.empty()) {
+      if (const auto pattern = parameters.find("pattern"); pattern != parameters.end())
+        check_unmatched_requests(client, pattern->second, requests);
+      return combine_results(requests);
+    }
     std::this_thread::sleep_for(kPollInterval + kPollIntervalPerRequest * open_requests.size());
     pool.run_jobs(open_requests.size(), [&](Client& worker, std::size_t index) {
       poll_request(worker, *open_requests[index]);

@@ -66,7 +66,13 @@ Expected<> visit_trucks(Client& client, TrucksRequest request,
 
 Expected<std::map<std::string, std::string>> fetch_blocking_causes(
     Client& client, const std::set<std::string>& trucks) {
-  std::map<std::string, std::string> causes;
+  return fetch_truck_texts(client, trucks, "blocked_by");
+}
+
+Expected<std::map<std::string, std::string>> fetch_truck_texts(Client& client,
+                                                               const std::set<std::string>& trucks,
+                                                               const char* member) {
+  std::map<std::string, std::string> texts;
   TrucksRequest request;
   const auto read_page = [&](const Json& page) -> Expected<> {
     if (!is_page_complete(page))
@@ -74,8 +80,8 @@ Expected<std::map<std::string, std::string>> fetch_blocking_causes(
     for (const Json& server : page.at("unreachable_servers"))
       request.skipped_servers.insert(server);
     for (const Json& truck : page.at("trucks")) {
-      const Json& cause = truck.at("blocked_by");
-      causes[truck.at("name")] = cause.is_null() ? "" : cause.get<std::string>();
+      const Json& text = truck.at(member);
+      texts[truck.at("name")] = text.is_null() ? "" : text.get<std::string>();
     }
     return {};
   };
@@ -88,7 +94,7 @@ Expected<std::map<std::string, std::string>> fetch_blocking_causes(
     }
     HAUL_TRY(visit_trucks(client, request, read_page));
   }
-  return causes;
+  return texts;
 }
 
 Expected<> read_truck_pages(Client& client, const TrucksRequest& request,

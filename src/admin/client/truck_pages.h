@@ -19,6 +19,10 @@ Expected<> visit_trucks(Client& client, TrucksRequest request,
 // with kUnavailable if too few servers answer.
 Expected<std::map<std::string, std::string>> fetch_blocking_causes(
     Client& client, const std::set<std::string>& trucks);
+// Likewise, another text member of each truck.
+Expected<std::map<std::string, std::string>> fetch_truck_texts(Client& client,
+                                                               const std::set<std::string>& trucks,
+                                                               const char* member);
 
 // Reads several ranges of the fleet at once. `parse_page` receives each response on some thread.
 // Its results are called in the order of the pages, on this thread, with each page without its

@@ -32,6 +32,8 @@ struct HttpResponse {
   // at a time, and calls its callback on any thread. An error closes the connection.
   std::uint64_t streamed_size = 0;
   std::function<void(BlockCallback)> read_block;
+  // For the access log: the status of each failed element of a batch, by its index.
+  std::map<std::size_t, unsigned> failed_elements;
 };
 
 // Call it at most once, from any thread. Dropping it closes the connection.

@@ -83,6 +83,7 @@ server::HttpResponse JsonWriter::finish_response(unsigned status) {
   server::HttpResponse response =
       server::make_text_response(status, {buffer_.GetString(), buffer_.GetSize()});
   response.content_type = "application/json";
+  response.failed_elements = std::move(failed_elements_);
   return response;
 }
 

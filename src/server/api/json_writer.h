@@ -59,7 +59,8 @@ class JsonWriter {
   template <typename Value, typename Function>
   void add_results(const std::vector<Expected<Value>>& results, Function add_members) {
     add_objects("results", results, [&](JsonWriter& json, const Expected<Value>& result) {
-      result ? add_members(json, *result) : json.add_error(result.error());
+      result ? add_members(json, *result)
+             : add_failed_element(&result - results.data(), result.error());
     });
   }
 
@@ -67,7 +68,9 @@ class JsonWriter {
 
  private:
   void write_string(std::string_view text);
+  void add_failed_element(std::size_t index, const Error& error);
 
+  std::map<std::size_t, unsigned> failed_elements_;
   rapidjson::StringBuffer buffer_;
   rapidjson::Writer<rapidjson::StringBuffer> writer_{buffer_};
 };

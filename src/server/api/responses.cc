@@ -282,6 +282,11 @@ void JsonWriter::add_error(const Error& error) {
   add_text("message", error.message);
 }
 
+void JsonWriter::add_failed_element(std::size_t index, const Error& error) {
+  add_error(error);
+  failed_elements_[index] = find_error_mapping(error).status;
+}
+
 server::HttpResponse make_error_response(const Error& error) {
   JsonWriter json;
   json.add_error(error);

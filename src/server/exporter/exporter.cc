@@ -4,6 +4,7 @@
 #include "server/exporter/core/version_rules.h"
 #include "server/exporter/identity/archive_monitor.h"
 #include "server/exporter/identity/archive_owner.h"
+#include "server/exporter/identity/revocation_archive.h"
 #include "server/exporter/manifest/index_rebuild.h"
 #include "server/exporter/segment/segment_search.h"
 #include "server/exporter/work/archive_scrub.h"
@@ -35,6 +36,7 @@ class StoreExporter final : public Exporter {
         planner_(context_, manifests_, checker_, environment.export_delay) {
     if (context_.event_sender != nullptr) tasks_ = {&event_scan_, &events_};
     if (context_.target) {
+      tasks_.push_back(&revocations_);
       tasks_.insert(tasks_.end(), {&monitor_, &rebuild_, &verification_, &scrub_, &checkpoints_,
                                    &reconciler_, &export_scan_, &exports_, &context_.memory,
                                    &chunks_, &context_.losses, &manifests_, &*context_.target});
@@ -69,7 +71,7 @@ class StoreExporter final : public Exporter {
     statistics.export_failure_count = exports_.get_failure_count();
     statistics.export_failure = exports_.get_failure();
     for (const RetryTimer* timer :
-         {&identity_timer_, &monitor_.get_timer(), &rebuild_.get_timer(),
+         {&identity_timer_, &monitor_.get_timer(), &rebuild_.get_timer(), &revocations_.get_timer(),
           &verification_.get_timer(), &checkpoints_.get_timer(), &chunks_.get_scrub_timer()}) {
       statistics.export_failure_count += timer->total_failure_count;
       if (statistics.export_failure.empty()) statistics.export_failure = timer->failure;
@@ -91,6 +93,10 @@ class StoreExporter final : public Exporter {
 
   [[nodiscard]] catalog::ArchiveReport make_archive_report() const override {
     return verification_.make_report();
+  }
+
+  [[nodiscard]] RevocationStore* get_revocation_store() override {
+    return context_.target ? &revocations_ : nullptr;
   }
 
   [[nodiscard]] catalog::ChunkArchive* get_chunk_archive() override {
@@ -250,6 +256,7 @@ class StoreExporter final : public Exporter {
   Context context_;
   RetryTimer identity_timer_;  // Only reports: the coordinator repeats list_clusters().
   ArchiveMonitor monitor_{context_};
+  RevocationArchive revocations_{context_};
   VerifiedReader reader_{context_};
   ContentChecker checker_{context_};
   ChunkStore chunks_{context_};

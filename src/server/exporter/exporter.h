@@ -4,6 +4,7 @@
 
 #include "server/catalog/archive_report.h"
 #include "server/exporter/core/environment.h"
+#include "server/exporter/core/revocation_store.h"
 
 namespace haul::exporter {
 
@@ -20,6 +21,8 @@ class Exporter : public Task, public catalog::Archive {
   [[nodiscard]] virtual ExportStatistics get_statistics() const = 0;
   // Precondition: it has a target.
   [[nodiscard]] virtual catalog::ArchiveReport make_archive_report() const = 0;
+  // Null without a target.
+  [[nodiscard]] virtual RevocationStore* get_revocation_store() = 0;
 };
 
 }  // namespace haul::exporter

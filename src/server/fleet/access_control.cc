@@ -186,6 +186,10 @@ void AccessControl::release_waiters(TimePoint now) {
   for (auto waiter = waiters_.begin(); waiter != waiters_.end();) {
     if (is_confirmed(waiter->time, waiter->servers)) {
       waiter->callback({});
+    } else if (now >= waiter->time + kConfirmationTimeout && revocations_.is_awaiting_archive()) {
+      waiter->callback(make_error(ErrorCause::kUnavailable,
+                                  "this server is new or rebuilding, and has not read the "
+                                  "revocation lists of the export target; see `haul status`"));
     } else if (now >= waiter->time + kConfirmationTimeout) {
       waiter->callback(make_error(
           ErrorCause::kUnavailable,

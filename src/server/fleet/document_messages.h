@@ -42,7 +42,8 @@ struct RevocationRequest {
   std::string sender;  // If set, its revocations have changed.
   // If set, the reply has the `revocation_page` that starts here.
   std::optional<std::uint64_t> offset;
-  HAUL_FIELDS(sender, offset)
+  std::vector<std::string> lists;  // Signed, from a server that is not in service.
+  HAUL_FIELDS(sender, offset, lists)
 };
 
 using DocumentRequest =
@@ -55,10 +56,15 @@ struct DocumentReply {
   std::uint64_t access_digest = 0;
   std::uint64_t revocation_digest = 0;
   Buffer revocation_page;
-  std::uint64_t voter_digest = 0;  // A reply counts for a majority only under the same voters.
-  bool is_current = false;         // With `voter_digest`.
+  std::uint64_t voter_digest = 0;    // A reply counts for a majority only under the same voters.
+  bool is_current = false;           // With `voter_digest`.
+  bool is_awaiting_archive = false;  // With `revocation_digest`.
+  // Both with `voter_digest`, and of the running process.
+  bool has_new_disk = false;
+  bool was_current = false;
   HAUL_FIELDS(bucket_digests, documents, truncated_bucket, access_digest, revocation_digest,
-              revocation_page, voter_digest, is_current)
+              revocation_page, voter_digest, is_current, is_awaiting_archive, has_new_disk,
+              was_current)
 };
 
 }  // namespace haul::fleet

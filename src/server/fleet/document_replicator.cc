@@ -219,6 +219,8 @@ void DocumentReplicator::handle_request(DocumentRequest request,
                                  comparison->needs_voter_digest](DocumentReply reply) {
     if (needs_digest) reply.voter_digest = voter_digest_;
     reply.is_current = needs_digest && is_current_;
+    reply.has_new_disk = needs_digest && has_new_disk_;
+    reply.was_current = needs_digest && was_current_;
     send_reply(reply);
   };
   if (comparison != nullptr) {
@@ -296,6 +298,7 @@ void DocumentReplicator::handle_bucket_digests(const std::string& server,
               .remaining_buckets = list_differing_buckets(reply.bucket_digests),
               .voter_digest = reply.voter_digest,
               .is_current = reply.is_current,
+              .source = {reply.has_new_disk, reply.was_current},
               .callback = std::bind_front(&DocumentReplicator::finish_fetch, this)};
   if (is_fetching_) {
     deferred_servers_.insert(server);
@@ -361,10 +364,24 @@ void DocumentReplicator::update_progress() {
   ServerRoles others = roles_;
   others.voters.erase(server_name_);
   others.members.erase(server_name_);
-  is_current_ |=
-      roles_.peers.empty() || others.has_both_majorities([this](const std::string& server) {
-        return fetched_peers_.contains(server);
-      });
+  // A new disk may replace one that had a write. It counts once it has caught up, in a cluster of
+  // only new disks, and if no voter is left to ask.
+  const auto is_fetched = [this](const std::string& server) {
+    return fetched_peers_.contains(server);
+  };
+  const bool counts_new_disks =
+      std::ranges::all_of(others.voters, is_fetched) ||
+      (has_new_disk_ && std::ranges::all_of(fetched_peers_, [](const auto& entry) {
+         return entry.second.has_new_disk;
+       }));
+  const auto is_witness = [&](const std::string& server) {
+    const auto source = fetched_peers_.find(server);
+    return source != fetched_peers_.end() &&
+           (counts_new_disks || source->second.was_current || !source->second.has_new_disk);
+  };
+  is_current_ |= roles_.peers.empty() ||
+                 (others.has_both_majorities(is_fetched) && others.has_voter_majority(is_witness));
+  was_current_ |= is_current_;
 }
 
 bool DocumentReplicator::is_merging_for_handoff() const {
@@ -394,7 +411,7 @@ void DocumentReplicator::finish_fetch(const Fetch& fetch) {
   if (fetch.remaining_buckets.empty()) {
     if (!fetch.lacks_access_document) access_peers_.insert(fetch.server);
     const bool shares_voters = fetch.voter_digest == voter_digest_;
-    if (!fetch.lacks_document && shares_voters) fetched_peers_.insert(fetch.server);
+    if (!fetch.lacks_document && shares_voters) fetched_peers_[fetch.server] = fetch.source;
     // A full table must not block a handoff.
     if (!fetch.lacks_access_document && shares_voters && is_voter(fetch.server))
       handoff_sources_[fetch.server] |= fetch.is_current;

@@ -35,6 +35,8 @@ class DocumentReplicator final : public Task {
   [[nodiscard]] const ServerRoles& get_roles() const { return roles_; }
   // Call it before set_roles() if the store may lack documents that this server had saved.
   void set_load_error(Error error) { load_error_ = std::move(error); }
+  // Call it before set_roles() if the disk has never belonged to a cluster.
+  void mark_disk_as_new() { has_new_disk_ = true; }
   // Set if no peer can supply those documents. Every read then fails with it.
   [[nodiscard]] const std::optional<Error>& get_loss_error() const { return loss_error_; }
   // `send_reply` may be dropped, or called later.
@@ -81,14 +83,19 @@ class DocumentReplicator final : public Task {
   [[nodiscard]] TimePoint get_next_deadline() const override;
 
  private:
+  struct Source {
+    bool has_new_disk = false;
+    bool was_current = false;
+  };
   struct Fetch {
     std::string server;
     std::string key_prefix;
     std::deque<BucketIndex> remaining_buckets;
     // Those that a full table has refused, so that the next reply continues after them.
     std::vector<FetchRequest::KnownDocument> refused_documents;
-    std::uint64_t voter_digest = 0;  // Of the source, as is the next field.
+    std::uint64_t voter_digest = 0;  // Of the source, as are the next two fields.
     bool is_current = false;
+    Source source;
     bool has_excessive_version = false;
     bool lacks_document = false;
     bool lacks_access_document = false;
@@ -125,13 +132,15 @@ class DocumentReplicator final : public Task {
   // One at a time, so that a new server does not receive each document from every peer.
   bool is_fetching_ = false;
   std::set<std::string> deferred_servers_;  // Their tables differed during that fetch.
-  std::set<std::string> fetched_peers_;
+  std::map<std::string, Source> fetched_peers_;
   // The voters that it has fetched from under voter_digest_, and whether each was current.
   std::map<std::string, bool> handoff_sources_;
   std::uint64_t merged_epoch_ = 0;
   std::set<std::string> access_peers_;  // Also those of which only other documents did not fit.
   std::optional<Error> load_error_;     // Until the first set_roles().
   std::optional<Error> loss_error_;
+  bool has_new_disk_ = false;
+  bool was_current_ = false;
   bool is_caught_up_ = false;
   bool is_current_ = false;
   std::size_t copy_count_ = 0;

@@ -138,6 +138,20 @@ TEST_F(DocumentReplicatorTest, TwoServersThatMissedARevocationDoNotConfirmEachOt
   EXPECT_THAT(get_access("4").revoked_serials, ElementsAre("0A"));
 }
 
+TEST_F(DocumentReplicatorTest, ANewDiskWaitsForTheArchiveOrForAPeerThatDoesNot) {
+  for (const char* name : {"0", "1", "2"}) hosts_[name];
+  for (const auto& [name, host] : hosts_)
+    start_server(name).access->get_revocations().set_awaiting_archive(true);
+  advance_time(5s);
+  EXPECT_FALSE(get_access("1").is_current);
+  RevocationReplicator& revocations = get_process("0").access->get_revocations();
+  EXPECT_FALSE(revocations.merge_signed_list(format_list("other", {"0B"})));
+  EXPECT_TRUE(revocations.merge_signed_list(format_list("ca", {"0A"})));
+  revocations.set_awaiting_archive(false);
+  while (!get_access("1").is_current && now_ < TimePoint(1min)) advance_time(5ms);
+  EXPECT_EQ(get_access("1"), (AccessState{{"0A"}, {}, /*is_current=*/true}));
+}
+
 TEST_F(DocumentReplicatorTest, AFullTableStillReceivesEveryRevocation) {
   constexpr std::size_t kContentSize = 600 * kKibibyte;
   start_servers(3);

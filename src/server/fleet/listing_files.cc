@@ -1,5 +1,7 @@
 #include "server/fleet/listing_files.h"
 
+#include <absl/strings/escaping.h>
+
 #include <algorithm>
 
 #include "base/sha256.h"
@@ -45,6 +47,25 @@ Expected<StoredListing> load_listing(const std::filesystem::path& directory,
   HAUL_TRY(content);
   if (auto listing = decode_tagged<StoredListing>(Bytes(*content))) return std::move(*listing);
   return make_error(ErrorCause::kDamaged, "{} has an unknown format", path.string());
+}
+
+std::vector<std::string> list_listed_trucks(const std::filesystem::path& directory) {
+  std::vector<std::string> trucks;
+  std::error_code error;  // The directory appears with the first listing.
+  for (std::filesystem::directory_iterator entry(directory, error), end; !error && entry != end;
+       entry.increment(error)) {
+    std::string truck = absl::HexStringToBytes(entry->path().filename().string());
+    if (get_listing_path(directory, truck) == entry->path()) trucks.push_back(std::move(truck));
+  }
+  return trucks;
+}
+
+Expected<> delete_listing(const std::filesystem::path& directory, const std::string& truck) {
+  const std::filesystem::path path = get_listing_path(directory, truck);
+  std::error_code error;
+  std::filesystem::remove(path, error);
+  if (!error) return {};
+  return make_error(ErrorCause::kIo, "cannot delete {}: {}", path.string(), error.message());
 }
 
 Expected<admin::SpoolReport> decode_listing(const StoredListing& listing) {

@@ -25,6 +25,9 @@ Expected<> save_listing(const std::filesystem::path& directory, const StoredList
 // An absent file is no error.
 Expected<StoredListing> load_listing(const std::filesystem::path& directory,
                                      const std::string& truck);
+// The trucks that have a file.
+std::vector<std::string> list_listed_trucks(const std::filesystem::path& directory);
+Expected<> delete_listing(const std::filesystem::path& directory, const std::string& truck);
 // The entries are sorted by name.
 Expected<admin::SpoolReport> decode_listing(const StoredListing& listing);
 

@@ -46,6 +46,7 @@ void RevocationReplicator::resume_upgrade() {
 void RevocationReplicator::set_local_lists(ListParser parse_lists, const std::string& pem) {
   parse_lists_ = std::move(parse_lists);
   lists_.clear();
+  ++change_count_;
   // A crash may have torn the stored text. Its serial numbers are stored separately.
   for (const std::string& text : {read_stored_lists(store_.get_table()), pem}) {
     for (tls::RevocationList& list :
@@ -58,6 +59,22 @@ void RevocationReplicator::set_local_lists(ListParser parse_lists, const std::st
     for (auto& [name, peer] : *peers_) peer.merged_digest.reset();
   }
   publish_offer(/*is_local_change=*/true);
+}
+
+bool RevocationReplicator::merge_signed_list(const std::string& pem) {
+  Expected<std::vector<tls::RevocationList>> lists = parse_lists_(pem);
+  if (!lists || lists->size() != 1 || !lists->front().authority) return false;
+  merge_list(std::move(lists->front()));
+  publish_offer(/*is_local_change=*/true);
+  return true;
+}
+
+std::vector<std::string> RevocationReplicator::list_signed_lists() const {
+  std::vector<std::string> texts;
+  for (const tls::RevocationList& list : lists_) {
+    if (!list.serials.empty()) texts.push_back(list.pem);
+  }
+  return texts;
 }
 
 void RevocationReplicator::set_peers(std::vector<std::string> peers) {
@@ -73,8 +90,12 @@ void RevocationReplicator::set_peers(std::vector<std::string> peers) {
 DocumentReply RevocationReplicator::handle_request(const RevocationRequest& request) {
   // The name is not authenticated, so only that server's own answer counts.
   if (peers_ && peers_->contains(request.sender)) request_digest(request.sender, false, {});
+  if (parse_lists_) {
+    for (const std::string& list : request.lists) merge_signed_list(list);
+  }
   DocumentReply reply{.access_digest = store_.get_table().get_access_digest(),
-                      .revocation_digest = digest_};
+                      .revocation_digest = digest_,
+                      .is_awaiting_archive = is_awaiting_archive_};
   if (request.offset && *request.offset < offer_.size()) {
     const Bytes rest = Bytes(offer_).subspan(*request.offset);
     const Bytes page = rest.first(std::min(rest.size(), kOfferPageSize));
@@ -102,7 +123,25 @@ void RevocationReplicator::request_digest(
       server, RevocationRequest{.sender = is_announcement ? server_name_ : ""},
       [this, server, callback = std::move(callback)](const std::optional<DocumentReply>& reply) {
         const bool is_merged = reply && handle_digest(server, reply->revocation_digest);
+        if (is_merged && !reply->is_awaiting_archive) is_awaiting_archive_ = false;
+        if (is_merged && reply->revocation_digest != digest_) push_lists(server);
         if (callback) callback(reply ? &*reply : nullptr, is_merged);
+      });
+}
+
+// No server fetches from a spare or a removed one, on which an operator may install a list too.
+void RevocationReplicator::push_lists(const std::string& server) {
+  if (documents_.get_roles().members.contains(server_name_) || pushed_digests_[server] == digest_)
+    return;
+  if (offer_.size() > kOfferPageSize) {
+    pushed_digests_[server] = digest_;
+    return spdlog::error("server {} lacks revocations; install crl.pem on a server in service",
+                         server);
+  }
+  documents_.send_request(
+      server, RevocationRequest{.lists = list_signed_lists()},
+      [this, server, digest = digest_](const std::optional<DocumentReply>& reply) {
+        if (reply) pushed_digests_[server] = digest;
       });
 }
 
@@ -181,6 +220,7 @@ void RevocationReplicator::merge_list(tls::RevocationList list) {
   if (std::ranges::any_of(lists_, std::bind_front(is_superseded, std::cref(list)))) return;
   std::erase_if(lists_, [&](const auto& other) { return is_superseded(other, list); });
   revoke_serials(list.serials);
+  ++change_count_;
   const auto position = std::ranges::lower_bound(lists_, list.pem, {}, &tls::RevocationList::pem);
   lists_.insert(position, std::move(list));
 }

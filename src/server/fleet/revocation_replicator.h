@@ -36,6 +36,11 @@ class RevocationReplicator final : public Task {
   void resume_upgrade();
   // From this server's ca.pem and crl.pem.
   void set_local_lists(ListParser parse_lists, const std::string& pem);
+  // Returns false, without an effect, unless a trusted authority has signed it.
+  bool merge_signed_list(const std::string& pem);
+  [[nodiscard]] std::vector<std::string> list_signed_lists() const;
+  // Rises with each change of those lists, or of the trusted authorities.
+  [[nodiscard]] std::uint64_t get_change_count() const { return change_count_; }
   void set_peers(std::vector<std::string> peers);
   [[nodiscard]] DocumentReply handle_request(const RevocationRequest& request);
 
@@ -54,7 +59,11 @@ class RevocationReplicator final : public Task {
     return unsigned_serials_;
   }
   // True once this server has the revocations of a majority, of which it may be a part.
-  [[nodiscard]] bool is_caught_up() const { return is_caught_up_; }
+  [[nodiscard]] bool is_caught_up() const { return is_caught_up_ && !is_awaiting_archive_; }
+  // Only the archive may have a revocation. It also ends with the offer of a peer that does not
+  // wait.
+  void set_awaiting_archive(bool is_awaiting) { is_awaiting_archive_ = is_awaiting; }
+  [[nodiscard]] bool is_awaiting_archive() const { return is_awaiting_archive_; }
 
   void process(TimePoint now) override;
   [[nodiscard]] TimePoint get_next_deadline() const override;
@@ -71,6 +80,7 @@ class RevocationReplicator final : public Task {
                       std::function<void(const DocumentReply*, bool is_merged)> callback);
   // Returns true if the offer with `digest` is merged, and fetches it otherwise.
   bool handle_digest(const std::string& server, std::uint64_t digest);
+  void push_lists(const std::string& server);
   void fetch_offer(const std::string& server, std::uint64_t digest,
                    const std::shared_ptr<Buffer>& received);
   void merge_offer(const std::string& server, std::uint64_t digest, Bytes encoded);
@@ -88,13 +98,16 @@ class RevocationReplicator final : public Task {
   RandomSource& random_;
   ListParser parse_lists_;
   std::optional<std::map<std::string, Peer>> peers_;
+  std::map<std::string, std::uint64_t> pushed_digests_;  // By server; see push_lists().
   std::set<std::string> serials_;
   // Verified. None is a subset of another from the same authority.
   std::vector<tls::RevocationList> lists_;
   std::vector<std::string> unsigned_serials_;
   Buffer offer_;
   std::uint64_t digest_ = 0;  // Of offer_; 0 if it is empty.
+  std::uint64_t change_count_ = 0;
   bool is_caught_up_ = false;
+  bool is_awaiting_archive_ = false;
   bool is_upgrading_ = false;
   TimePoint next_poll_time_;
 };

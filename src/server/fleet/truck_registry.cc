@@ -31,6 +31,17 @@ std::uint64_t find_reported_version(const upload::TruckReport& report, upload::D
   return 0;
 }
 
+// Returns true if it has changed the report. The dates stay.
+bool remove_expired_names(admin::TruckStatus& truck, tls::UnixTime now) {
+  constexpr std::string_view kReplacement = "(expired)";
+  if (truck.last_contact_time >= now - TruckRegistry::kNameRetentionSeconds) return false;
+  bool has_changed = false;
+  for (std::string* text : {&truck.report.oldest_file_name, &truck.report.last_error}) {
+    if (!text->empty()) has_changed |= std::exchange(*text, kReplacement) != kReplacement;
+  }
+  return has_changed;
+}
+
 }  // namespace
 
 bool is_plausible_version(std::uint64_t version, tls::UnixTime now) {
@@ -119,6 +130,7 @@ void TruckRegistry::merge_truck(admin::TruckStatus truck, bool is_own_contact) {
   }
   merge_truck_status(merged, std::move(truck), now);
   merged.connection_count = 0;
+  remove_expired_names(merged, now);
   entry.highest_stamp = std::max(entry.highest_stamp, merged.superseded_stamp);
   if (std::exchange(entry.encoded_status, encode_tagged(merged)) != entry.encoded_status)
     is_saved_ = false;
@@ -182,6 +194,17 @@ void TruckRegistry::merge_trucks(std::vector<admin::TruckStatus> trucks, tls::Un
     if (truck.last_contact_time < now - kRetentionSeconds) continue;
     const std::lock_guard lock(mutex_);
     merge_truck(std::move(truck), /*is_own_contact=*/false);
+  }
+}
+
+void TruckRegistry::expire_names() {
+  for (admin::TruckPage page{.next = ""}; page.next;) {
+    page = list_trucks(*page.next);
+    for (admin::TruckStatus& truck : page.trucks) {
+      if (!remove_expired_names(truck, read_time_ms() / 1000)) continue;
+      const std::lock_guard lock(mutex_);
+      merge_truck(std::move(truck), /*is_own_contact=*/false);
+    }
   }
 }
 

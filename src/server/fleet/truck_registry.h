@@ -40,6 +40,8 @@ class TruckRegistry {
   static constexpr std::size_t kMaxTruckCount = 262'144;
   static constexpr std::size_t kPageSize = 1024;
   static constexpr tls::UnixTime kRetentionSeconds = 90 * 86'400;
+  // Of file names, so that an erasure forgets them within 30 days.
+  static constexpr tls::UnixTime kNameRetentionSeconds = 29 * 86'400;
 
   // From the system clock to the cluster's time.
   void set_clock_offset(std::chrono::seconds offset) { clock_offset_ = offset; }
@@ -54,6 +56,8 @@ class TruckRegistry {
   // From a snapshot or another server. Ignores their connections, and those silent for
   // kRetentionSeconds.
   void merge_trucks(std::vector<admin::TruckStatus> trucks, tls::UnixTime now);
+  // Removes the texts that may name a file from the reports, after kNameRetentionSeconds.
+  void expire_names();
   void set_access_state(fleet::AccessState access);
   [[nodiscard]] bool is_access_current() const;
   [[nodiscard]] bool is_revoked(const admin::TruckStatus& truck) const;

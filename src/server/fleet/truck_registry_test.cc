@@ -90,5 +90,18 @@ TEST(TruckRegistryTest, AForgedStampHidesNoLaterReport) {
   }
 }
 
+TEST(TruckRegistryTest, ReportOfASilentTruckLosesItsFileNames) {
+  TruckRegistry trucks;
+  for (const char* name : {"silent", "active"})
+    trucks.record_report(name, {.oldest_file_name = "a.log", .last_error = "cannot read a.log"});
+  trucks.set_clock_offset(std::chrono::days(30));
+  trucks.record_heartbeat("active");
+  trucks.expire_names();
+  EXPECT_EQ(trucks.find_truck("active").trucks.at(0).report.oldest_file_name, "a.log");
+  const upload::TruckReport report = trucks.find_truck("silent").trucks.at(0).report;
+  EXPECT_EQ(report.oldest_file_name, "(expired)");
+  EXPECT_EQ(report.last_error, "(expired)");
+}
+
 }  // namespace
 }  // namespace haul::server

@@ -47,7 +47,10 @@ std::string format_entry(std::string_view event, const Json& fields) {
 }
 
 std::string format_failure(Json fields, const HttpResponse& response) {
-  fields["status"] = response.status;
+  const auto& elements = response.failed_elements;
+  fields["status"] = elements.empty() ? response.status : elements.begin()->second;
+  for (const auto& [index, status] : elements)
+    fields["elements"].push_back({{"index", index}, {"status", status}});
   return format_entry("failed", fields);
 }
 
@@ -64,7 +67,8 @@ void AccessLog::record_request(const HttpRequest& request, HttpResponder respond
                                std::function<void(HttpResponder)> handle) {
   const Json fields = describe_request(request);
   auto log_and_respond = [this, fields, respond](HttpResponse response) {
-    if (response.status < kFirstErrorStatus) return respond(std::move(response));
+    if (response.status < kFirstErrorStatus && response.failed_elements.empty())
+      return respond(std::move(response));
     wait_for_line(format_failure(fields, response),
                   [respond, response](bool /*is_finished*/) { respond(response); });
   };

@@ -108,7 +108,8 @@ void AdminService::dispatch_request(const Route& route, HttpRequest request,
   }
   auto parameters = parse_query(request.query);
   if (!parameters) return respond(admin::make_error_response(parameters.error()));
-  // `haul status` must explain a server that has no contact with the others.
+  // `haul status` must explain a server that has no contact with the others. list_trucks() has its
+  // own answer for that case.
   const bool needs_authorization = route.needs_certificate && route.path != admin::kStatusPath &&
                                    route.path != admin::kTrucksPath;
   post_callback_(
@@ -162,17 +163,26 @@ Expected<> AdminService::get_status(const Exchange& exchange) {
 Expected<> AdminService::list_trucks(const Exchange& exchange) {
   const auto request = admin::parse_trucks_request(exchange.parameters);
   HAUL_TRY(request);
-  // A client that has skipped no server can get a complete answer from another one.
-  if (!fleet_.get_local_trucks().is_access_current() && request->skipped_servers.empty()) {
-    return make_error(ErrorCause::kUnavailable,
-                      "this server is starting, and too few others have answered");
+  const auto send_page = [this, respond = exchange.respond](FleetView::PageBuilder build_page) {
+    run_on_worker([respond, build_page = std::move(build_page)] {
+      respond(admin::make_json_response(build_page()));
+    });
+  };
+  const auto handle_authorization = [this, request = *request, send_page,
+                                     respond = exchange.respond](const Expected<>& result) {
+    if (result) return fleet_.list_trucks(request, send_page);
+    // A client that has skipped no server can get a complete answer from another one. For the
+    // others, an error would keep `haul status` from explaining this server.
+    if (!result.error().is_temporary() || request.skipped_servers.empty())
+      return respond(admin::make_error_response(result.error()));
+    send_page([] { return admin::FleetPage{.is_complete = false}; });
+  };
+  if (fleet_.get_local_trucks().is_access_current()) {
+    authorize_(exchange.request.client.value(), handle_authorization);
+  } else {
+    handle_authorization(make_error(ErrorCause::kUnavailable,
+                                    "this server is starting, and too few others have answered"));
   }
-  fleet_.list_trucks(*request,
-                     [this, respond = exchange.respond](FleetView::PageBuilder build_page) {
-                       run_on_worker([respond, build_page = std::move(build_page)] {
-                         respond(admin::make_json_response(build_page()));
-                       });
-                     });
   return {};
 }
 

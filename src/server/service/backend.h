@@ -38,6 +38,10 @@ class Backend {
   [[nodiscard]] cluster::ClusterTime estimate_time() const {
     return cluster_->get_node().estimate_time();
   }
+  // Null without an export target.
+  [[nodiscard]] exporter::RevocationStore* get_revocation_store() const {
+    return exporter_ ? exporter_->get_revocation_store() : nullptr;
+  }
   // On a single server, no query arrives and none is answered.
   [[nodiscard]] cluster::Node& get_node() const { return cluster_->get_node(); }
   void set_query_handler(cluster::QueryHandler handler);

@@ -10,6 +10,7 @@ namespace haul::server {
 namespace {
 
 constexpr Duration kExpiryInterval = 1min;
+constexpr Duration kNameExpiryInterval = 1h;
 constexpr Duration kClockCheckInterval = 200ms;
 constexpr Duration kGroupUpdateInterval = 200ms;
 // A clock that is far ahead expires requests, and no peer restores those of a single server. So it
@@ -70,7 +71,27 @@ FleetService::FleetService(runtime::EventLoop& loop, Backend& backend,
                   : std::nullopt;
   });
   backend_.set_query_handler(std::bind_front(&FleetService::answer_query, this));
+  if (!backend_.get_node().get_cluster_id()) documents_.get_replicator().mark_disk_as_new();
+  connect_revocation_store();
   update_peers();
+}
+
+void FleetService::connect_revocation_store() {
+  exporter::RevocationStore* store = backend_.get_revocation_store();
+  if (store == nullptr) return;
+  fleet::RevocationReplicator* revocations = &access_.get_revocations();
+  store->set_hooks({std::bind_front(&fleet::RevocationReplicator::list_signed_lists, revocations),
+                    std::bind_front(&fleet::RevocationReplicator::merge_signed_list, revocations)});
+  revocations->set_awaiting_archive(store->is_first_read_pending());
+}
+
+void FleetService::update_revocation_store() {
+  exporter::RevocationStore* store = backend_.get_revocation_store();
+  if (store == nullptr) return;
+  fleet::RevocationReplicator& revocations = access_.get_revocations();
+  if (!store->is_first_read_pending()) revocations.set_awaiting_archive(false);
+  const std::uint64_t change_count = revocations.get_change_count();
+  if (std::exchange(revocation_change_count_, change_count) != change_count) store->request_pass();
 }
 
 void FleetService::update_clock() {
@@ -94,6 +115,7 @@ void FleetService::update_groups() {
 
 void FleetService::process(TimePoint /*now*/) {
   if (placement_ != backend_.get_placement()) update_peers();
+  update_revocation_store();
   backend_.get_node().set_merged_document_epoch(documents_.get_replicator().get_merged_epoch());
   backend_.get_node().announce_access_digest(access_.get_revocations().get_access_digest());
 }
@@ -188,6 +210,10 @@ void FleetService::publish_document(const fleet::Document& document) {
 // Once a minute, and after a step of the cluster's clock.
 void FleetService::expire_orders(tls::UnixTime now) {
   if (std::abs(now - last_expiry_time_) < kExpiryInterval / 1s) return;
+  if (std::abs(now - last_name_expiry_time_) >= kNameExpiryInterval / 1s) {
+    last_name_expiry_time_ = now;
+    listings_.start_name_expiry();
+  }
   last_expiry_time_ = now;
   fleet::DocumentStore& store = documents_.get_store();
   const bool is_retained =

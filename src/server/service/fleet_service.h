@@ -54,6 +54,8 @@ class FleetService final : private Task {
   [[nodiscard]] fleet::ServerRoles list_roles(std::vector<std::string> peers) const;
   [[nodiscard]] bool has_replica_majority(const std::set<std::string>& servers) const;
   void update_clock();
+  void connect_revocation_store();
+  void update_revocation_store();
   void update_groups();
   void update_peers();
   void answer_query(Bytes request, QueryResponder respond);
@@ -67,6 +69,8 @@ class FleetService final : private Task {
   Peers peers_;
   std::shared_ptr<const cluster::Placement> placement_;  // As of the last update_peers().
   tls::UnixTime last_expiry_time_ = 0;  // 0 while no majority of the clocks agrees.
+  tls::UnixTime last_name_expiry_time_ = 0;
+  std::uint64_t revocation_change_count_ = 0;  // As of the last pass of the archive.
   bool has_logged_clock_offset_ = false;
   SecureRandom random_;
   TruckRegistry trucks_;

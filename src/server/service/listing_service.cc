@@ -22,8 +22,9 @@ Expected<fleet::StoredListing> select_latest_listing(
                       "{} servers that may have the listing of truck {:?} cannot read it now",
                       missing_count, truck);
   }
-  return make_error(ErrorCause::kNotFound, "truck {:?} has reported no listing of its spool",
-                    truck);
+  return make_error(
+      ErrorCause::kNotFound,
+      "truck {:?} has reported no listing of its spool, or was then silent for 29 days", truck);
 }
 
 }  // namespace
@@ -79,6 +80,27 @@ fleet::StoredListing ListingService::load_header(const std::string& truck) const
       fleet::load_listing(directory_, truck).value_or(fleet::StoredListing{truck});
   listing.frame = {};
   return listing;
+}
+
+void ListingService::start_name_expiry() {
+  file_pool_.submit([this] {
+    trucks_.expire_names();
+    expire_listings();
+  });
+}
+
+// A truck in contact sends a listing only when its spool changes.
+void ListingService::expire_listings() {
+  const tls::UnixTime min_time =
+      trucks_.read_time_ms() / 1000 - TruckRegistry::kNameRetentionSeconds;
+  for (const std::string& truck : fleet::list_listed_trucks(directory_)) {
+    const admin::TruckPage page = trucks_.find_truck(truck);
+    if ((!page.trucks.empty() && page.trucks.front().last_contact_time >= min_time) ||
+        load_header(truck).report_time_ms / 1000 >= min_time)
+      continue;
+    if (const Expected<> result = fleet::delete_listing(directory_, truck); !result)
+      return spdlog::warn("a spool listing stays after its expiry: {}", result.error().message);
+  }
 }
 
 void ListingService::copy_listing(const std::string& server, const std::string& truck,

@@ -26,14 +26,18 @@ class ListingService {
   // Stores the listing that `server` has, unless this server's is as new.
   void copy_listing(const std::string& server, const std::string& truck,
                     std::function<void(bool has_answer)> callback);
+  // In the background, deletes the listings of silent trucks and the old names in their reports,
+  // which may be those of erased files. See TruckRegistry::kNameRetentionSeconds.
+  void start_name_expiry();
   void answer_query(ListingQuery query, QueryResponder respond);
 
  private:
   // Returns false if too many bytes, or listings of this truck, wait for the disk.
   bool start_save(fleet::StoredListing listing);
-  // These two run on the worker. A listing that cannot be read has the time 0.
+  // These three run on the worker. A listing that cannot be read has the time 0.
   [[nodiscard]] fleet::StoredListing load_header(const std::string& truck) const;
   void merge_listing(fleet::StoredListing listing, bool is_arrival);
+  void expire_listings();
   void start_load(const std::string& truck, ListingCallback callback);
 
   runtime::EventLoop& loop_;

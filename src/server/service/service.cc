@@ -276,6 +276,9 @@ class Service {
     MetricSet metrics;
     backend_->describe(status, metrics);
     const fleet::AccessState& access = fleet_->get_access().get_state();
+    if (status.unready_cause.empty() &&
+        fleet_->get_access().get_revocations().is_awaiting_archive())
+      status.unready_cause = "reading the revocation lists from the export target";
     if (status.unready_cause.empty() && !access.is_current) {
       status.unready_cause = "catching up: too few servers have sent their revocations";
     }

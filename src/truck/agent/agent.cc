@@ -47,7 +47,6 @@ class SpoolAgent final : public Agent {
     const TruckState& truck = get_truck_state();
     if (truck.boot_date_ns && !truck.boot_id.empty() && truck.boot_id == environment_.boot_id) {
       clock_.set_boot_date(Duration(*truck.boot_date_ns));
-      clock_.set_confirmed_boot_time(truck.confirmed_boot_unix_seconds);
     }
     store_->set_write_handler(std::bind_front(&SpoolAgent::refresh_truck_state, this));
   }
@@ -389,7 +388,6 @@ class SpoolAgent final : public Agent {
     update_billing_time();
     truck.boot_id = environment_.boot_id;
     truck.boot_date_ns = clock_.get_boot_date().value().count();
-    truck.confirmed_boot_unix_seconds = clock_.get_confirmed_boot_time();
     truck.confirmed_unix_seconds = clock_.find_confirmed_time(context_.now);
     truck.link_usage = budget_.take_snapshot(/*is_final=*/is_stopping_, estimate_imminent_bytes());
     truck.link_bindings = budget_.get_bindings();

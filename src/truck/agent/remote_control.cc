@@ -91,6 +91,7 @@ bool RemoteControl::check_truck_name() {
   if (old_name.empty() || old_name == truck_name_) return false;
   spdlog::info("forgetting the orders for the truck's previous name {:?}", old_name);
   trial_.forget_truck_documents();
+  context_.instances.end_epoch();  // Another agent of the new name may have used the same one.
   lister_ = control::SpoolLister(0);
   context_.requests = control::RequestTable({});
   context_.store.edit_truck_state().has_subscribed = has_subscribed_in_run_ = false;

@@ -34,6 +34,7 @@ Connection::Connection(TimePoint now, ConnectionId id, mptcp::Endpoint& endpoint
       policy_(options.interface_policy),
       stream_(suspended_stream ? std::move(suspended_stream) : endpoint.connect(now, options)),
       tls_(tls_context, *stream_, server_),
+      tls_context_(tls_context),
       start_time_(now),
       working_time_(now) {
   stream_->set_observer(&observer);
@@ -51,6 +52,7 @@ void Connection::receive_messages(TimePoint now, std::vector<ReceivedMessage>& m
   while (!failure_ && tls_.is_established()) {
     Bytes input(buffer.data(), tls_.read(buffer));
     if (input.empty()) break;
+    if (now >= certificate_check_time_) check_certificate(now);
     const Expected<> result =
         reader_.read_messages(input, [&](ServerMessage message, Bytes payload) {
           if (failure_) return;
@@ -63,6 +65,14 @@ void Connection::receive_messages(TimePoint now, std::vector<ReceivedMessage>& m
   }
   check_tls_failure();
   check_stream_failure();
+}
+
+// The clock may have been corrected since the handshake. The failure is temporary, since the server
+// may have a renewed certificate by now.
+void Connection::check_certificate(TimePoint now) {
+  certificate_check_time_ = now + 1s;
+  if (const Expected<> result = tls_context_.check_peer(tls_.get_peer()); !result)
+    fail(Kind::kServer, {ErrorCause::kUnavailable, result.error().message});
 }
 
 void Connection::refresh_status(TimePoint now) {

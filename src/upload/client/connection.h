@@ -112,6 +112,7 @@ class Connection {
   void handle_progress(TimePoint now, const Progress& progress);
   void end_bulk();
   void record_write(TimePoint now);
+  void check_certificate(TimePoint now);
   void check_tls_failure();
   void check_stream_failure();
 
@@ -120,6 +121,8 @@ class Connection {
   mptcp::InterfacePolicy policy_;
   mptcp::StreamPtr stream_;
   tls::Session tls_;
+  const tls::Context& tls_context_;
+  TimePoint certificate_check_time_;  // Of the next one.
   PayloadReader<ServerMessage> reader_;
   Buffer output_;
   mptcp::StreamStatus status_;

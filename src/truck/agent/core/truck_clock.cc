@@ -1,7 +1,6 @@
 #include "truck/agent/core/truck_clock.h"
 
 #include <algorithm>
-#include <cstdlib>
 #include <utility>
 
 namespace haul::agent {
@@ -9,6 +8,9 @@ namespace {
 
 constexpr Duration kServerSampleLifetime = 24h;
 constexpr tls::UnixTime kDriftToleranceSeconds = 300;
+// For this long after the truck's certificate has expired, its clock may be right. A clock that is
+// further ahead, as after a boot in 2090, must not stop uploads.
+constexpr tls::UnixTime kMaxExpiredTruckSeconds = 5 * 365 * 86'400;
 constexpr Duration kSampleTolerance = 5s;
 constexpr std::size_t kMaxStepCount = 8;
 
@@ -67,8 +69,6 @@ void TruckClock::set_server_time(TimePoint now, tls::UnixTime server_time,
     if (std::chrono::abs(advance - (now - server_sample_->time)) <= kSampleTolerance) return;
   }
   server_sample_ = {now, server_time, suspended_time_};
-  if (std::abs(server_time - system_time) <= kDriftToleranceSeconds)
-    confirmed_boot_time_ = system_time - get_uptime_seconds(now);
   // The bound outlives this run, so one clock that is ahead must not set it.
   lower_bound_ = {now,
                   is_plausible(now, system_time) ? std::min(server_time, system_time) : server_time,
@@ -95,11 +95,7 @@ tls::UnixTime TruckClock::get_lower_bound(TimePoint now) const {
 }
 
 tls::UnixTime TruckClock::get_certificate_time(TimePoint now, tls::UnixTime system_time) const {
-  if (!is_plausible(now, system_time)) return get_lower_bound(now);
-  if (confirmed_boot_time_) {
-    system_time = std::min(
-        system_time, *confirmed_boot_time_ + get_uptime_seconds(now) + kDriftToleranceSeconds);
-  }
+  if (system_time - kMaxExpiredTruckSeconds > not_after_) return get_lower_bound(now);
   return std::max(get_lower_bound(now), system_time);
 }
 

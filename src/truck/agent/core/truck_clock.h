@@ -27,11 +27,6 @@ class TruckClock {
   // By the system clock at the last update(). An earlier run's reveals a step between the runs.
   [[nodiscard]] std::optional<Duration> get_boot_date() const { return boot_date_; }
   void set_boot_date(Duration date) { boot_date_ = date; }
-  // The same, when a server last agreed with the system clock. It is valid only in this boot.
-  [[nodiscard]] std::optional<tls::UnixTime> get_confirmed_boot_time() const {
-    return confirmed_boot_time_;
-  }
-  void set_confirmed_boot_time(std::optional<tls::UnixTime> time) { confirmed_boot_time_ = time; }
 
   // A system time outside the validity of the truck's own certificate is not plausible.
   void set_identity(const tls::Identity& identity);
@@ -46,8 +41,9 @@ class TruckClock {
                                                        tls::UnixTime system_time) const;
   // A single clock that is ahead cannot raise it, so it may be stored.
   [[nodiscard]] tls::UnixTime get_lower_bound(TimePoint now) const;
-  // Certificates expire by the lower bound, or by the system time if that is later and plausible.
-  // A forward step does not count if a server has agreed with the system clock in this boot.
+  // Certificates expire by the lower bound, or by the system time if that is later, unless it is
+  // years past the expiry of the truck's own. No server's time overrides a later system time, since
+  // the holder of an expired key could state any.
   [[nodiscard]] tls::UnixTime get_certificate_time(TimePoint now, tls::UnixTime system_time) const;
 
  private:
@@ -63,9 +59,6 @@ class TruckClock {
   [[nodiscard]] tls::UnixTime extrapolate(const Sample& sample, TimePoint now) const {
     return sample.seconds + std::chrono::floor<std::chrono::seconds>(get_age(sample, now)).count();
   }
-  [[nodiscard]] std::int64_t get_uptime_seconds(TimePoint now) const {
-    return (now.time_since_epoch() + suspended_time_) / 1s;
-  }
   [[nodiscard]] bool is_plausible(TimePoint now, tls::UnixTime system_time) const;
 
   Sample lower_bound_;
@@ -74,7 +67,6 @@ class TruckClock {
   Duration suspended_time_{};
   bool is_updated_ = false;
   std::optional<Duration> boot_date_;  // On the system clock, at the previous update().
-  std::optional<tls::UnixTime> confirmed_boot_time_;
   tls::UnixTime not_before_ = 0;
   tls::UnixTime not_after_ = 0;
 };

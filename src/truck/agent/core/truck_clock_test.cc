@@ -31,13 +31,15 @@ TEST(TruckClockTest, CertificatesExpireByAPlausibleSystemTime) {
   EXPECT_EQ(clock.get_certificate_time(kBootTime, kIssueTime + 60 * kYear), kIssueTime);
 }
 
-TEST(TruckClockTest, StepExpiresNoCertificateAfterAServerHasAgreedWithTheClock) {
-  for (const bool is_agreed : {false, true}) {
-    TruckClock clock = make_clock(0);
-    clock.set_server_time(kBootTime, kIssueTime, kIssueTime + (is_agreed ? 0 : 1000));
-    EXPECT_EQ(clock.get_certificate_time(kBootTime + 1h, kIssueTime + kYear),
-              kIssueTime + (is_agreed ? 3600 + 300 : kYear));
-  }
+TEST(TruckClockTest, CertificatesExpireByACorrectedClockAfterAServerHasAgreedWithTheSlowOne) {
+  TruckClock clock = make_clock(0);
+  clock.set_server_time(kBootTime, kIssueTime, kIssueTime);
+  EXPECT_EQ(clock.get_certificate_time(kBootTime + 1h, kIssueTime + kYear), kIssueTime + kYear);
+}
+
+TEST(TruckClockTest, CertificatesExpireByTheClockOfATruckWhoseOwnHasExpired) {
+  EXPECT_EQ(make_clock(0).get_certificate_time(kBootTime, kIssueTime + 4 * kYear),
+            kIssueTime + 4 * kYear);
 }
 
 TEST(TruckClockTest, ServerTimeOverridesAJumpForADay) {

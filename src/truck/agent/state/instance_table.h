@@ -94,6 +94,8 @@ class InstanceTable {
   [[nodiscard]] std::uint64_t get_recorded_epoch() const { return store_.get_state().truck.epoch; }
   // `epoch` was granted to this run.
   void set_epoch(std::uint64_t epoch);
+  // As at a start, no instance takes an ordinal until the next set_epoch().
+  void end_epoch() { epoch_ = 0; }
 
  private:
   // The newest first.

@@ -125,7 +125,7 @@ struct TruckState {
   std::vector<ClockStep> clock_steps;                  // The latest, in their order.
   std::string boot_id;
   std::optional<std::int64_t> boot_date_ns;  // Of that boot; see TruckClock::get_boot_date().
-  std::optional<std::int64_t> confirmed_boot_unix_seconds;  // Of that boot too.
+  ReservedField confirmed_boot_unix_seconds;
   // Of the last control connection, if it needed the long connect timeout.
   std::string slow_control_link;
   SocketAddress slow_control_server;

@@ -1,0 +1,15 @@
+# A cut-off server showed the fleet's reports to a revoked operator
+
+**Found by:** a check of the recorded limits (K29)
+
+**How it showed:** `/v1/trucks` answered 15 s after the revocation on the other side.
+
+**Cause:** It needed no authorization, so that `haul status` could explain a server without peers.
+
+**Fix:** It needs one. Without a confirmation it fails, or gives an empty, incomplete page to a client that has already skipped
+the peers.
+
+**Rejected, and cost:** `/v1/status` still answers: its warnings name the steps that end such a state, and its metrics are those
+of the unauthenticated listener. In a minority, `haul status` takes 5 s longer and lists no trucks.
+
+**Test:** tests/reproductions/recorded/cut_off_server_serves_revoked_operator.py.
