@@ -8,13 +8,13 @@ import pytest
 from harness import wait_until, write_random_file
 from harness.etcd import Etcd
 from harness.local_cluster import LocalCluster
-from test_expected_failures import check_promise, expect_failure, poll_condition
+from test_expected_failures import check_promise, poll_condition
 
 TRUCK = "stolen"
 
 
 @pytest.mark.skipif(not shutil.which("etcd"), reason="etcd-server is not installed")
-@expect_failure()
+@pytest.mark.parametrize("has_trigger", [False, True])
 def test_removal_of_a_server_ends_no_suspension_silently(testbed, has_trigger):
     """The trigger is `cluster remove` in place of `cluster drain`."""
     etcd = Etcd(testbed)

@@ -8,7 +8,6 @@
 
 **Fix:** A server that is not in service sends its signed lists to each peer that lacks them. The peer verifies them.
 
-**Rejected, and cost:** Lists above 1 MiB are not sent, and the log says so. `revoked_trucks` is unsigned, and still applies only
-from servers in the map.
+**Rejected, and cost:** Lists above 1 MiB are not sent, and the log says so.
 
 **Test:** tests/test_revocation_on_removed_server.py.

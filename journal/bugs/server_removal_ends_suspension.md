@@ -1,14 +1,18 @@
-# The removal of a server ends its suspensions
+# Removing a server readmitted the trucks that it had suspended
 
-**Found by:** independent test of the operator's tools
+**Found by:** independent test of operations
 
-**How it shows:** One server lists a truck in `revoked_trucks`, and every server refuses it. After `cluster remove` of
-that server, which still runs and lists the truck, the truck saves files again. Neither the command nor `haul status`
-says so.
+**How it showed:** After `cluster remove` of the server that listed it in `revoked_trucks`, a truck saved again, and nothing said
+so.
 
-**Cause:** `AccessControl::compute_state` (`src/server/fleet/access_control.cc`) reads only the lists of the map's
-servers, and nothing reports a list that leaves with its server.
+**Cause:** Only the lists of the map's servers applied.
 
-**Test:** `test_removal_of_a_server_ends_no_suspension_silently` in tests/test_suspension_after_server_removal.py.
+**Fix:** The list of a former server stays in effect, and `haul status` names it. A member that lists a truck and then drops it
+ends that suspension too.
 
-**Open.**
+**Rejected, and cost:** `cluster remove` cannot refuse, since it talks only to etcd. Lists that an earlier release wrote still end
+with their server, so the upgrade suspends no truck. Removing a server no longer ends the suspensions that its stolen key has
+forged.
+
+**Test:** tests/test_suspension_after_server_removal.py. `ASuspensionLastsUntilAServerDropsTheTruckFromItsList` replaces a test
+that required the old behaviour.

@@ -49,10 +49,11 @@ void AccessControl::handle_document_change(const Document& document) {
 
 // Also replaces the list of an earlier run, which a server with an empty disk receives from a peer.
 void AccessControl::publish_suspensions() {
-  const auto update =
-      make_suspension_update(store_.get_table(), server_name_, local_suspended_trucks_);
-  if (!update || !peers_) return;
-  replicator_.write_documents({*update}, [](const Expected<>& result) {
+  if (!peers_) return;
+  const std::vector<Document> updates =
+      make_suspension_updates(store_.get_table(), server_name_, *peers_, local_suspended_trucks_);
+  if (updates.empty()) return;
+  replicator_.write_documents(updates, [](const Expected<>& result) {
     // After a temporary failure, anti-entropy delivers the document.
     if (result || result.error().is_temporary()) return;
     spdlog::error("cannot replicate access.revoked_trucks: {}", result.error().message);
@@ -63,6 +64,10 @@ AccessState AccessControl::compute_state() const {
   AccessState state{revocations_.get_serials(), local_suspended_trucks_, is_caught_up()};
   if (peers_) {
     state.suspended_trucks.merge(list_suspended_trucks(store_.get_table(), *peers_));
+    for (const std::string& truck :
+         list_inherited_suspensions(store_.get_table(), server_name_, *peers_)) {
+      if (state.suspended_trucks.insert(truck).second) state.inherited_trucks.insert(truck);
+    }
   }
   return state;
 }

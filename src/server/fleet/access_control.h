@@ -13,6 +13,7 @@ struct AccessState {
   std::set<std::string> suspended_trucks;
   // False until the server has its peers' documents. It must accept no truck or operator before.
   bool is_current = false;
+  std::set<std::string> inherited_trucks;  // The suspended ones that no server of the map lists.
 
   bool operator==(const AccessState&) const = default;
 };
@@ -34,7 +35,7 @@ class AccessControl final : public Task {
   // From this server's ca.pem, crl.pem and `revoked_trucks`. get_state() reflects them at once.
   void set_local_lists(RevocationReplicator::ListParser parse_lists, const std::string& pem,
                        std::set<std::string> suspended_trucks);
-  // Only these servers' suspensions apply, so those of a server that has left the map end.
+  // The suspensions of any other server are inherited; see make_suspension_updates().
   void set_peers(std::vector<std::string> peers);
   // Spares the comparisons with the replicas to which uploads are flowing.
   void set_digest_reader(DigestReader read_digest) { read_digest_ = std::move(read_digest); }

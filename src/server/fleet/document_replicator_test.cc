@@ -185,7 +185,7 @@ TEST_F(DocumentReplicatorTest, DrainedServersCountForNoMajority) {
   EXPECT_FALSE(write_document("3", {"a/2"}));
 }
 
-TEST_F(DocumentReplicatorTest, ASuspensionLastsWhileAServerOfTheMapListsTheTruck) {
+TEST_F(DocumentReplicatorTest, ASuspensionLastsUntilAServerDropsTheTruckFromItsList) {
   start_servers(4);
   for (const char* name : {"0", "1", "2"}) set_local_lists(name, "", {name});
   advance_time(500ms);
@@ -195,9 +195,17 @@ TEST_F(DocumentReplicatorTest, ASuspensionLastsWhileAServerOfTheMapListsTheTruck
   start_server("1");
   advance_time(1s);
   EXPECT_THAT(get_access("3").suspended_trucks, ElementsAre("2"));
+  hosts_["2"].process.reset();
   get_process("3").access->set_peers({"0", "1"});
   advance_time(500ms);
-  EXPECT_THAT(get_access("3").suspended_trucks, IsEmpty());
+  EXPECT_THAT(get_access("3").suspended_trucks, ElementsAre("2"));
+  EXPECT_THAT(get_access("3").inherited_trucks, ElementsAre("2"));
+  set_local_lists("3", "", {"2"});
+  advance_time(500ms);
+  EXPECT_THAT(get_access("3").inherited_trucks, IsEmpty());
+  set_local_lists("3", "", {});
+  advance_time(500ms);
+  for (const char* name : {"0", "3"}) EXPECT_THAT(get_access(name).suspended_trucks, IsEmpty());
 }
 
 TEST_F(DocumentReplicatorTest, ANewServerReceivesTheDocumentsOfAFleetOnce) {

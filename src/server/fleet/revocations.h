@@ -22,10 +22,16 @@ Document make_upgrade_marker();
 // True for these three kinds, which a server stores for itself and takes from no peer.
 bool is_local_document(const Document& document);
 
-// A document without a version that publishes `trucks`, the `revoked_trucks` of the configuration
-// of `server`. Empty if `table` already has that list.
-std::optional<Document> make_suspension_update(const DocumentTable& table, std::string_view server,
-                                               const std::set<std::string>& trucks);
+// Documents without versions that publish `trucks`, the `revoked_trucks` of the configuration of
+// `server`. Empty if `table` already has that list. A truck that it drops also leaves the inherited
+// suspensions.
+std::vector<Document> make_suspension_updates(const DocumentTable& table, std::string_view server,
+                                              const std::vector<std::string>& peers,
+                                              const std::set<std::string>& trucks);
+// The trucks that a server outside the map has published.
+std::set<std::string> list_inherited_suspensions(const DocumentTable& table,
+                                                 std::string_view server,
+                                                 const std::vector<std::string>& peers);
 // The trucks that any of `servers` has published.
 std::set<std::string> list_suspended_trucks(const DocumentTable& table,
                                             const std::vector<std::string>& servers);

@@ -93,6 +93,13 @@ std::string describe_unsigned_serials(std::span<const std::string> serials) {
       serials.size() > kMaxNamedCount ? " ..." : "");
 }
 
+std::string describe_inherited_suspensions(const std::set<std::string>& trucks) {
+  return fmt::format(
+      "{} trucks, such as {:?}, stay suspended by a server outside the cluster; add them to "
+      "revoked_trucks of a member, from which you can then delete them",
+      trucks.size(), *trucks.begin());
+}
+
 class Service {
  public:
   Service(SettingsSource source, Configuration configuration)
@@ -303,6 +310,8 @@ class Service {
     if (!status.unsigned_revocations.empty()) {
       status.warnings.push_back(describe_unsigned_serials(status.unsigned_revocations));
     }
+    if (!access.inherited_trucks.empty())
+      status.warnings.push_back(describe_inherited_suspensions(access.inherited_trucks));
     metrics.add("revoked_certificates", "Certificates that any server has revoked.",
                 tls::count_revoked_certificates(access.revoked_serials));
     metrics.add("suspended_trucks", "Trucks in any server's revoked_trucks.",
