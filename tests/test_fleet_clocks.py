@@ -213,7 +213,7 @@ def test_step_of_a_truck_clock_expires_a_server_that_has_agreed_with_it(testbed,
     else:
         time.sleep(1)  # For so long, an open connection relies on its last check.
     agent.add_file("second", 1000)
-    wait_until(lambda: "expired" in agent.process.read_stderr() or not agent.list_files(),
+    wait_until(lambda: "expired" in str(agent.run_control()) or not agent.list_files(),
                "the refusal")
     assert agent.list_files() == {"second"}
     assert agent.process.stop() == 0
