@@ -323,6 +323,24 @@ TEST_F(ConfigurationDeliveryTest, RolloutThatOmitsAKeyOfItsBaseIsRefused) {
   EXPECT_TRUE(set_layer({kLeeds, 5, "rule = []\n[link.a]\nx = 2\ny = 1"}));
 }
 
+TEST_F(ConfigurationDeliveryTest, StaleSessionOfTheSameTruckDelaysNoConfiguration) {
+  Truck& truck = start_truck_in_group();
+  move_truck(truck, "");
+  set_group(kLeeds, "new");
+  const OrderIndex& index = servers_.at("0")->index;
+  const upload::HeldVersions stale_session_versions{
+      {DocumentKind::kGroupConfiguration,
+       index.get_groups().get_assignment("truck").version.encode()}};
+  move_truck(truck, "0");
+  for (int count = 0; count < 20; ++count) {
+    advance_time(1s);  // A confirmation ends, and that session is the first to look for it.
+    EXPECT_EQ(index.list_documents("truck", stale_session_versions).size(), 1U);
+    exchange_documents("truck", truck);
+    servers_.at("0")->groups.confirm_assignments([](const std::string&) {});
+  }
+  EXPECT_TRUE(truck.trial->has_state(control::SettingsSlot::State::kPending));
+}
+
 TEST_F(ConfigurationDeliveryTest, RepeatedOrderIsTriedAgain) {
   Truck& truck = start_truck_in_group();
   truck.conflicting_value = "new";

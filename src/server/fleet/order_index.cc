@@ -143,7 +143,6 @@ void OrderIndex::add_group_document(const std::string& truck,
   const OrderKey fleet_key{DocumentKind::kFleetConfiguration};
   const GroupIndex::Assignment assignment =
       groups_.get_assignment(truck, held_version, get_released_version(fleet_key));
-  const auto confirmation = confirmations_.extract(truck);
   if (assignment.relation != GroupIndex::Relation::kDifferent) return;
   const std::uint64_t version = assignment.version.encode();
   const auto make_document = [&] {
@@ -165,8 +164,12 @@ void OrderIndex::add_group_document(const std::string& truck,
   };
   // Their release lists the documents again.
   if (!is_unsynced(fleet_key) && !is_unsynced({DocumentKind::kTruckConfiguration, truck})) {
-    if (confirmation && confirmation.mapped() == std::pair(held_version, version))
+    const auto confirmation = confirmations_.find(truck);
+    if (confirmation != confirmations_.end() &&
+        confirmation->second == std::pair(held_version, version)) {
+      confirmations_.erase(confirmation);
       return documents.push_back(make_document());
+    }
     confirmation_requests_[truck] = held_version;
   }
   std::erase_if(documents, [](const upload::TruckDocumentPtr& document) {
