@@ -193,6 +193,8 @@ paths:
         - {name: prefix, in: query, schema: {type: string}}
         - $ref: "#/components/parameters/since"
         - {name: until, in: query, schema: {type: string}, description: "The latest start of a recording. A date includes that day."}
+        - $ref: "#/components/parameters/reserve"
+        - {name: if_tag, in: query, schema: {type: string}, description: "From the reservation. Without it, a request that you abandon can follow a later release."}
       responses:
         "200":
           description: What the hold matches now.
@@ -221,7 +223,8 @@ paths:
       summary: End all holds of a case, and return them
       parameters:
         - {name: case, in: query, required: true, schema: {type: string}}
-        - {name: if_tag, in: query, schema: {type: string}, description: "The tag from listHolds for this case; any other gives 503. Without it, a request that you abandon can release a later hold."}
+        - {name: if_tag, in: query, schema: {type: string}, description: "Required without reserve. The tag from the reservation, or from listHolds for this case. If another change has begun since, the answer is 503."}
+        - $ref: "#/components/parameters/reserve"
       responses:
         "200": {$ref: "#/components/responses/Holds"}
         default: {$ref: "#/components/responses/Error"}
@@ -237,7 +240,8 @@ paths:
       summary: Replace the retention rules; an empty body ends them
       parameters:
         - {name: allow_short, in: query, schema: {type: boolean, default: false}, description: Accept a max_age under a day.}
-        - {name: if_tag, in: query, schema: {type: string}, description: "The tag from getRetention. If another change has begun since, the answer is 503. Without it, a request that you abandon can replace later rules."}
+        - {name: if_tag, in: query, schema: {type: string}, description: "Required without reserve. The tag from the reservation, or from getRetention. If another change has begun since, the answer is 503."}
+        - $ref: "#/components/parameters/reserve"
       requestBody:
         content:
           application/toml:
@@ -502,6 +506,13 @@ components:
         Selects the recordings that end at or after this time: RFC 3339, a UTC date or seconds since 1970.
         The end is modification_time or, without one, the time of the last saved byte.
     until: {name: until, in: query, schema: {type: string}, description: Selects the files with an earlier recording_start_time.}
+    reserve:
+      name: reserve
+      in: query
+      schema: {type: boolean, default: false}
+      description: >-
+        Changes nothing, and returns only `tag`. Repeat the request within 5 s with that if_tag
+        instead. If you abandon it, it cannot take effect after a later read has succeeded.
     cursor: {name: cursor, in: query, schema: {type: string}, description: The last next_cursor.}
   responses:
     Holds:

@@ -68,10 +68,10 @@ That was the mechanism's third find, and each came from a server that chose the 
 
 My first tag named the applied revision, and a fourth test beat it: a delayed change passed the check while a later one had only reserved its revision, and took the next.
 The tag now names the reserved revision, so the change gets exactly the one after its caller's read, and can at most tie. An addition wins a tie. For rules, the tag also has the time
-of the read, and the later one wins. **Open:** two reads within one second tie by content, if the first change also arrives during the second's first write to the archive.
+of the read, and the later one wins. **Open in 0.3.0:** two reads within one second tie by content, if the first change also arrives during the second's first write to the archive.
 A revision that the command reserves in a request of its own would need no clock; it needs a route and a reservation for each hold, and was not built.
 
-The conditions are optional in the API. An abandoned `hold add` can still follow a later release, which deletes nothing.
+The conditions were optional in the API, and an abandoned `hold add` could follow a later release. [Ballots](policy-ballots.md) have replaced this mechanism.
 
 The system test found that servers stored an estimate for an unknown start, 15 minutes before the end, so a hold with `--until` missed a longer
 recording. The record now says that its start is estimated.

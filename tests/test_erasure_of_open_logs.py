@@ -6,7 +6,6 @@ from harness import wait_until
 from harness.agents import Agent
 from harness.ingest_tier import IngestTier, list_uploads
 from harness.uploads import Route
-from test_expected_failures import check_promise, expect_failure
 
 FOLLOW_RULE = 'rule = [{pattern = "*.log*", follow = true}]\n'
 LINE = b"first line\n"
@@ -45,15 +44,13 @@ def finish_log(agent, log):
     agent.wait_until_empty()
 
 
-@expect_failure()
-def test_refused_erasure_leaves_a_held_log_one_version(testbed, has_trigger):
+def test_refused_erasure_leaves_a_held_log_one_version(testbed):
     tier, agent = start_agent(testbed)
     server = tier.servers[0]
     log = open_saved_log(testbed, tier, agent)
     assert server.run_admin("hold add", "--truck", "truck-1", "--case", "case-1").returncode == 0
-    if has_trigger:
-        result = erase_until_now(server)
-        assert result.returncode == 1 and "held" in result.stdout, result
+    result = erase_until_now(server)
+    assert result.returncode == 1 and "held" in result.stdout, result
     finish_log(agent, log)
     versions = [(upload["name"], upload["complete"]) for upload in list_uploads(server)]
-    check_promise(versions == [("engine.log", True)], f"one generation has {versions=}")
+    assert versions == [("engine.log", True)]

@@ -133,7 +133,9 @@ def test_api_and_bad_input(testbed):
     call_api(server, "/v1/holds", {"case": "a", "truck": "b"}, "POST")
     response, _ = send_request(server, "/v1/holds", {"case": "a", "if_tag": old_tag}, "DELETE")
     assert response.status == 503
-    assert len(call_api(server, "/v1/holds", {"case": "a"}, "DELETE")["holds"]) == 2
+    assert send_request(server, "/v1/holds", {"case": "a"}, "DELETE")[0].status == 400
+    tag = call_api(server, "/v1/holds", {"case": "a"})["tag"]
+    assert len(call_api(server, "/v1/holds", {"case": "a", "if_tag": tag}, "DELETE")["holds"]) == 2
     assert list_holds(server) == []
 
 
@@ -187,8 +189,11 @@ def test_needs_the_archive_to_add_a_hold_and_to_delete_after_a_start(testbed, s3
     assert list_uploads(server) == [upload]
 
 
-@pytest.mark.parametrize("is_repaired", [False, True])
-def test_rebuild_keeps_what_followed_a_failed_release(testbed, s3, is_repaired):
+# The third manifest of a release has its content, and the fourth follows the commit of that.
+@pytest.mark.parametrize("manifest_count, is_repaired, hold_count",
+                         [(3, False, 1), (4, False, 0), (3, True, 1), (4, True, 1)])
+def test_rebuild_keeps_what_followed_a_failed_release(testbed, s3, manifest_count, is_repaired,
+                                                      hold_count):
     proxy = S3Proxy(s3)
     tier = IngestTier(testbed, make_config(s3).replace(s3.url, proxy.url), 3)
     server = tier.servers[0]
@@ -196,14 +201,14 @@ def test_rebuild_keeps_what_followed_a_failed_release(testbed, s3, is_repaired):
     add_hold(server, "case")
     manifest_paths, outage_ended = [], threading.Event()
 
-    def lose_second_reply(method, path):
+    def lose_reply(method, path):
         if method == "PUT" and "/index/" in path and not outage_ended.is_set():
             manifest_paths.append(path)
-            if len(manifest_paths) == 2:
+            if len(manifest_paths) == manifest_count:
                 proxy.is_denied = lambda method, path: not outage_ended.is_set()
                 raise ConnectionAbortedError("the reply is lost")
 
-    proxy.before_response = lose_second_reply
+    proxy.before_response = lose_reply
     assert server.run_admin("hold release", "--case", "case").returncode != 0
     outage_ended.set()
     if is_repaired:
@@ -211,7 +216,7 @@ def test_rebuild_keeps_what_followed_a_failed_release(testbed, s3, is_repaired):
                                             "truck-1").returncode == 0, "the archive")
     wait_until(lambda: server.run_admin("hold list").returncode == 0, "the archive")
     holds = list_holds(server)
-    assert len(holds) == is_repaired
+    assert len(holds) == hold_count
     rebuild_from_archive(tier)
     wait_until(lambda: server.run_admin("hold list").returncode == 0, "the rebuild")
     assert list_holds(server) == holds

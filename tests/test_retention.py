@@ -153,7 +153,6 @@ def test_abandoned_change_yields_to_a_later_one(testbed, s3):
         change = testbed.start_haul("retention", "set", *entry.get_admin_arguments(), path, *APPLY)
         wait_until(is_delayed.is_set, "the change's manifest")
         change.kill()
-        time.sleep(2)  # Changes are dated to the second.
         assert set_retention(other, "", "--yes").returncode == 0
     # Its manifests follow those of the abandoned change.
     for case_id in "first", "second":
@@ -167,7 +166,6 @@ def test_delayed_change_yields_to_one_that_is_running(testbed, s3, manifest_inde
     entry, other, _ = IngestTier(testbed, make_config(s3).replace(s3.url, proxy.url), 3).servers
     assert set_retention(other, '[[rule]]\npattern = "*"\nmax_age = "9d"', "--yes").returncode == 0
     parameters = {"if_tag": call_api(entry, "/v1/retention")["tag"], "allow_short": "true"}
-    time.sleep(2)  # Changes are dated to the second.
     path = testbed.make_path("empty.toml")
     path.write_text("")
     with delay_next_manifest(proxy, manifest_index) as is_delayed:
@@ -182,6 +180,7 @@ def test_bad_file_names_its_line_and_changes_nothing(testbed):
     server = IngestTier(testbed, "").servers[0]
     clean = '[[rule]]\npattern = "*.mp4"\nmax_age = "30d"\n'
     assert set_retention(server, "\ufeff" + clean.replace("\n", " \r\n"), "--yes").returncode == 0
+    revision = call_api(server, "/v1/retention")["revision"]
     for text, cause in [(clean.replace("30d", "6m"), "--allow-short"),
                         (clean.replace("30d", "3.650d"), "thousands separator"),
                         (clean.replace('"30d"', "30"), "retention.toml:3"),
@@ -196,7 +195,7 @@ def test_bad_file_names_its_line_and_changes_nothing(testbed):
     assert send_request(server, "/v1/retention", method="PUT", body=RULES.encode())[0].status == 400
     assert send_request(server, "/v1/retention", method="PUT", role="viewer")[0].status == 403
     assert send_request(server, "/v1/retention", {"if_tag": "0.0"}, "PUT")[0].status == 503
-    assert call_api(server, "/v1/retention")["revision"] == 1
+    assert call_api(server, "/v1/retention")["revision"] == revision > 0
     assert set_retention(server, server.run_admin("retention show").stdout, "--yes").returncode == 0
     assert show_rules(server) == [("*.mp4", "30d")]
 

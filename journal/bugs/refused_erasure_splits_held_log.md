@@ -1,15 +1,11 @@
-# An erasure that a hold refuses makes the agent send a log again
+# A refused erasure split a held log
 
-**Found by.** Independent test of replication.
+**Found by** an independent test of the core. `erase --before` selected an idle open log and was refused for its hold. The agent then sent the log again under a new id, and the old version stayed partial.
 
-**How it shows.** A followed log is open and idle, and a hold covers it. `erase --before` selects its prefix and exits with 1, naming it as held.
-The agent then sends the whole log again under a new id, and the first version stays `partial` beside it. One generation is two versions, and its
-committed offset is not resumed. A retention rule takes the same path.
+**Cause.** A conditional removal fenced the running attempt before it read any hold.
 
-**Cause.** `Removal::handle_versions` fences the attempt before any hold is read (`server/cluster/quorum/removal.cc`). `send` continues a fenced
-upload with a new attempt, but for an agent `UploadQueue::record_removal` fails it with `kRemoved`, and `Transfer::handle_final_event` takes a new
-id as after a tombstone.
+**Fix.** It reads the holds first, and leaves a held version out of that request, so no release in between lets it delete an unfenced version. A hold that is added between the read and the fence still splits the log, and loses nothing.
+
+**Cost.** One read of the holds for each fence.
 
 **Test.** `test_refused_erasure_leaves_a_held_log_one_version`.
-
-Open.

@@ -1,8 +1,10 @@
 // haul hold add|list|release
 #include <nlohmann/json.hpp>
+#include <set>
 
 #include "admin/client/client_pool.h"
 #include "admin/client/json_fields.h"
+#include "admin/client/policy.h"
 #include "base/plural.h"
 #include "base/text.h"
 #include "cli/admin_options.h"
@@ -56,8 +58,13 @@ std::string describe_addition(const std::string& truck, const Json& result) {
 
 // One truck's failure does not leave the others unprotected.
 Expected<> add_holds(Client& client, const HoldArguments& arguments) {
+  std::vector<std::string> trucks;
   std::vector<admin::QueryParameters> requests;
+  std::set<std::string_view> seen_trucks;
   for (const std::string& truck : arguments.trucks) {
+    // Two changes of one hold would end each other.
+    if (!seen_trucks.insert(truck).second) continue;
+    trucks.push_back(truck);
     requests.push_back(arguments.make_parameters());
     requests.back().emplace("truck", truck);
     HAUL_TRY(admin::parse_hold_request(requests.back()));
@@ -65,11 +72,12 @@ Expected<> add_holds(Client& client, const HoldArguments& arguments) {
   std::vector<Expected<std::string>> responses(requests.size());
   admin::ClientPool(client, kConnectionCount)
       .run_jobs(requests.size(), [&](Client& connection, std::size_t index) {
-        responses[index] = connection.send_request("POST", admin::kHoldsPath, requests[index]);
+        responses[index] =
+            admin::send_policy_change(connection, "POST", admin::kHoldsPath, requests[index]);
       });
   Expected<> outcome;
   for (std::size_t index = 0; index < responses.size(); ++index) {
-    const std::string& truck = arguments.trucks[index];
+    const std::string& truck = trucks[index];
     const Expected<> result = Client::read_json(responses[index], [&](Json response) {
       response["truck"] = truck;
       if (response.at("version_count") == 0) {
@@ -108,16 +116,10 @@ Expected<> list_holds(Client& client, const HoldArguments& arguments) {
       });
 }
 
-// The tag keeps a release that is interrupted from removing a hold that is added afterwards.
 Expected<> release_holds(Client& client, const HoldArguments& arguments) {
-  admin::QueryParameters parameters = arguments.make_parameters();
-  HAUL_TRY(Client::read_json(client.send_request("GET", admin::kHoldsPath, parameters),
-                             [&](const Json& response) -> Expected<> {
-                               parameters.emplace("if_tag", response.at("tag").get<std::string>());
-                               return {};
-                             }));
   return Client::read_json(
-      client.send_request("DELETE", admin::kHoldsPath, parameters), [](const Json& response) {
+      admin::send_policy_change(client, "DELETE", admin::kHoldsPath, arguments.make_parameters()),
+      [](const Json& response) {
         return write_output(fmt::format("released {} holds\n", response.at("holds").size()));
       });
 }

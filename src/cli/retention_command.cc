@@ -51,16 +51,11 @@ Expected<> set_rules(Client& client, const RetentionArguments& arguments) {
   if (arguments.is_dry_run) {
     return admin::preview_retention(client, *rules, arguments.is_json).and_then(write_output);
   }
-  // The tag keeps a change that is interrupted from replacing a later one.
-  admin::QueryParameters parameters{
+  const admin::QueryParameters parameters{
       {"allow_short", arguments.allows_short_ages ? "true" : "false"}};
-  HAUL_TRY(Client::read_json(client.send_request("GET", admin::kRetentionPath, {}),
-                             [&](const Json& retention) -> Expected<> {
-                               parameters.emplace("if_tag", retention.at("tag").get<std::string>());
-                               return {};
-                             }));
-  return print_rules(client.send_request("PUT", admin::kRetentionPath, parameters, *text),
-                     arguments.is_json);
+  return print_rules(
+      admin::send_policy_change(client, "PUT", admin::kRetentionPath, parameters, *text),
+      arguments.is_json);
 }
 
 void add_retention_commands(Command& root) {

@@ -92,6 +92,20 @@ Expected<std::vector<catalog::Hold>> fetch_holds(Client& client,
   return holds;
 }
 
+Expected<std::string> send_policy_change(Client& client, const char* method, std::string_view path,
+                                         const QueryParameters& parameters,
+                                         const std::string& body) {
+  QueryParameters reservation = parameters;
+  reservation.emplace("reserve", "true");
+  QueryParameters change = parameters;
+  HAUL_TRY(Client::read_json(client.send_request(method, path, reservation, body),
+                             [&](const Json& response) -> Expected<> {
+                               change.emplace("if_tag", response.at("tag").get<std::string>());
+                               return {};
+                             }));
+  return client.send_request(method, path, change, body);
+}
+
 Expected<std::string> preview_retention(Client& client, const catalog::RetentionRules& rules,
                                         bool is_json) {
   const Expected<std::vector<catalog::Hold>> holds = fetch_holds(client);

@@ -13,4 +13,10 @@ Expected<std::vector<catalog::Hold>> fetch_holds(Client& client,
 Expected<std::string> preview_retention(Client& client, const catalog::RetentionRules& rules,
                                         bool is_json);
 
+// Reserves a change of holds or rules, and then sends it with its tag. If this call fails or is
+// interrupted, the change cannot take effect after a later command has shown or changed them.
+Expected<std::string> send_policy_change(Client& client, const char* method, std::string_view path,
+                                         const QueryParameters& parameters,
+                                         const std::string& body = {});
+
 }  // namespace haul::admin

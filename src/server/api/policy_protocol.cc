@@ -1,7 +1,5 @@
 #include "server/api/policy_protocol.h"
 
-#include <absl/strings/numbers.h>
-#include <absl/strings/str_split.h>
 #include <absl/time/time.h>
 
 #include "os/config/reader.h"
@@ -27,16 +25,6 @@ Expected<std::string> parse_name_prefix(std::string_view text) {
   if (text.size() <= storage::kMaxNameLength) return std::string(text);
   return make_error(ErrorCause::kInvalidArgument, "it has {} bytes, and the limit is {}",
                     text.size(), storage::kMaxNameLength);
-}
-
-Expected<catalog::RetentionTag> parse_retention_tag(std::string_view text) {
-  const std::vector<std::string> parts = absl::StrSplit(std::string(text), '.');
-  catalog::RetentionTag tag;
-  if (parts.size() == 2 && absl::SimpleAtoi(parts[0], &tag.reserved_revision) &&
-      absl::SimpleAtoi(parts[1], &tag.unix_seconds) && tag.unix_seconds >= 0) {
-    return tag;
-  }
-  return make_error(ErrorCause::kInvalidArgument, "{:?} is no tag of the retention rules", text);
 }
 
 Expected<std::int64_t> parse_unix_nanoseconds(std::string_view text) {
@@ -106,27 +94,39 @@ Expected<std::optional<std::string>> parse_case_request(QueryParameters paramete
   return case_id;
 }
 
-Expected<ReleaseRequest> parse_release_request(QueryParameters parameters) {
-  ReleaseRequest request;
-  ParameterReader reader(std::move(parameters));
-  reader.read_required("case", request.case_id, parse_case_id);
-  reader.read_optional("if_tag", request.expected_tag, parse_text);
+Expected<ChangeCondition> extract_change_condition(QueryParameters& parameters, bool needs_tag) {
+  QueryParameters own_parameters;
+  for (const char* name : {"reserve", "if_tag"}) {
+    while (auto parameter = parameters.extract(name)) own_parameters.insert(std::move(parameter));
+  }
+  ChangeCondition condition;
+  ParameterReader reader(std::move(own_parameters));
+  reader.read_optional("reserve", condition.is_reservation, parse_flag);
+  reader.read_optional("if_tag", condition.expected_tag, parse_text);
   HAUL_TRY(reader.finish_reading());
-  return request;
+  if (condition.is_reservation ? !condition.expected_tag : condition.expected_tag || !needs_tag)
+    return condition;
+  return make_error(
+      ErrorCause::kInvalidArgument,
+      "send the request with reserve=true, and then with the tag from its response as "
+      "if_tag instead, so that it cannot undo a later change if it is delayed");
 }
 
-Expected<RetentionRequest> parse_retention_request(QueryParameters parameters,
-                                                   std::string_view body) {
+Expected<std::string> parse_release_request(QueryParameters parameters) {
+  std::string case_id;
+  ParameterReader reader(std::move(parameters));
+  reader.read_required("case", case_id, parse_case_id);
+  HAUL_TRY(reader.finish_reading());
+  return case_id;
+}
+
+Expected<catalog::RetentionRules> parse_retention_request(QueryParameters parameters,
+                                                          std::string_view body) {
   bool allows_short_ages = false;
-  std::optional<catalog::RetentionTag> expected_tag;
   ParameterReader reader(std::move(parameters));
   reader.read_optional("allow_short", allows_short_ages, parse_flag);
-  reader.read_optional("if_tag", expected_tag, parse_retention_tag);
   HAUL_TRY(reader.finish_reading());
-  return parse_retention_file(body, "the request's body", allows_short_ages)
-      .map([&](catalog::RetentionRules rules) {
-        return RetentionRequest{std::move(rules), expected_tag};
-      });
+  return parse_retention_file(body, "the request's body", allows_short_ages);
 }
 
 Expected<catalog::RetentionRules> parse_retention_file(std::string_view text,
@@ -168,6 +168,12 @@ std::string format_max_age(std::chrono::milliseconds max_age) {
   return absl::FormatDuration(absl::FromChrono(max_age));
 }
 
+server::HttpResponse make_reservation_response(const std::string& tag) {
+  JsonWriter json;
+  json.add_text("tag", tag);
+  return json.finish_response();
+}
+
 server::HttpResponse make_hold_response(const catalog::HoldResult& result) {
   JsonWriter json;
   json.add_number("version_count", result.version_count);
@@ -199,8 +205,8 @@ server::HttpResponse make_holds_response(const std::vector<catalog::Hold>& holds
 
 server::HttpResponse make_retention_response(const catalog::RetentionRules& rules) {
   JsonWriter json;
-  json.add_number("revision", rules.revision);
-  json.add_text("tag", fmt::format("{}.{}", rules.tag.reserved_revision, rules.tag.unix_seconds));
+  json.add_number("revision", catalog::get_policy_round(rules.revision));
+  json.add_text("tag", std::to_string(rules.revision));
   json.add_text_or_null("operator", rules.operator_name);
   json.add_unix_time("change_time", rules.unix_seconds);
   json.add_objects("rules", rules.rules,

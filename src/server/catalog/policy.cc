@@ -93,8 +93,7 @@ std::optional<std::size_t> RetentionRules::find_rule(const CatalogEntry& entry) 
   return static_cast<std::size_t>(rule - rules.begin());
 }
 
-// It starts with its time, since the greater content wins among equal revisions. Thus a change
-// outranks an earlier one that its client has abandoned, and that has yet to reach the replicas.
+// It starts with its time, by which release 0.3.0 has ordered equal revisions.
 std::string encode_retention_rules(const RetentionRules& rules) {
   Buffer time(kTimeSize);
   store_big_endian(time.data(), static_cast<std::uint64_t>(rules.unix_seconds));

@@ -65,18 +65,18 @@ struct RetentionRule {
   [[nodiscard]] bool has_expired(const CatalogEntry& entry, std::int64_t now_unix_seconds) const;
 };
 
-// It fixes the rank of a change at the time of its caller's read.
-struct RetentionTag {
-  std::uint64_t reserved_revision = 0;
-  std::int64_t unix_seconds = 0;
-};
+// A revision is a ballot, whose low bits tell the proposers of one round apart. Those of release
+// 0.3.0 are rounds.
+inline constexpr int kPolicyRoundShift = 32;
+inline std::uint64_t get_policy_round(std::uint64_t revision) {
+  return revision >> kPolicyRoundShift == 0 ? revision : revision >> kPolicyRoundShift;
+}
 
 struct RetentionRules {
   std::vector<RetentionRule> rules;
-  std::uint64_t revision = 0;  // 0 until the first change.
+  std::uint64_t revision = 0;  // 0 until the first change. Its decimal digits are their tag.
   std::string operator_name;
   std::int64_t unix_seconds = 0;
-  RetentionTag tag;  // Of the read that has returned them.
   // Release 0.3.0 has stored them. They delete nothing that its narrower matching would keep.
   bool has_bytewise_patterns = false;
 
@@ -97,21 +97,33 @@ struct RetentionStatistics {
 };
 
 // A change succeeds once two replicas, and the archive if there is one, have it. After a failure it
-// may take effect at any time until the next successful change. For one whose caller has stopped
-// waiting, only `expected_tag` ensures that: it fails if another change has begun since that read.
+// may take effect until the next change or read succeeds.
+//
+// A change whose caller has stopped waiting may not have begun yet. It fails if another change has
+// begun since `expected_tag` was read. The tag of a reservation also expires with the next read.
 class Policy {
  public:
+  using Tag = std::optional<std::string>;
+
   virtual ~Policy() = default;
 
+  // Each returns the tag for that change.
+  virtual void reserve_hold(Hold hold, Callback<std::string> callback) = 0;
+  virtual void reserve_release(std::string case_id, Callback<std::string> callback) = 0;
+  virtual void reserve_retention(Callback<std::string> callback) = 0;
+
   // After a success, nothing that `hold` covers is deleted. See models/decision.m.
-  virtual void add_hold(Hold hold, Callback<HoldResult> callback) = 0;
+  virtual void add_hold(Hold hold, Tag expected_tag, Callback<HoldResult> callback) = 0;
+  void add_hold(Hold hold, Callback<HoldResult> callback) {
+    add_hold(std::move(hold), std::nullopt, std::move(callback));
+  }
   // By truck and case.
   virtual void list_holds(Callback<std::vector<Hold>> callback) = 0;
   // Returns the released ones. Fails with kNotFound if the case has none.
-  virtual void release_holds(std::string case_id, std::optional<std::string> expected_tag,
+  virtual void release_holds(std::string case_id, Tag expected_tag,
                              Callback<std::vector<Hold>> callback) = 0;
 
-  virtual void set_retention(RetentionRules rules, std::optional<RetentionTag> expected_tag,
+  virtual void set_retention(RetentionRules rules, Tag expected_tag,
                              Callback<RetentionRules> callback) = 0;
   virtual void get_retention(Callback<RetentionRules> callback) = 0;
   [[nodiscard]] virtual RetentionStatistics get_retention_statistics() const = 0;

@@ -30,21 +30,35 @@ class PolicyRoutes {
   }
 
   Expected<> add_hold(const Exchange& exchange) const {
-    Expected<catalog::Hold> hold = admin::parse_hold_request(exchange.parameters);
+    QueryParameters parameters = exchange.parameters;
+    const auto condition = admin::extract_change_condition(parameters, /*needs_tag=*/false);
+    HAUL_TRY(condition);
+    Expected<catalog::Hold> hold = admin::parse_hold_request(std::move(parameters));
     HAUL_TRY(hold);
+    if (condition->is_reservation) {
+      policy_.reserve_hold(*hold, make_responder(admin::make_reservation_response, exchange));
+      return {};
+    }
     hold->operator_name = exchange.request.client->name;
     spdlog::info("{:?} adds a hold on truck {:?} for case {:?}", hold->operator_name, hold->truck,
                  hold->case_id);
-    policy_.add_hold(std::move(*hold), make_responder(admin::make_hold_response, exchange));
+    policy_.add_hold(std::move(*hold), condition->expected_tag,
+                     make_responder(admin::make_hold_response, exchange));
     return {};
   }
 
   Expected<> release_holds(const Exchange& exchange) const {
-    const auto request = admin::parse_release_request(exchange.parameters);
-    HAUL_TRY(request);
-    spdlog::info("{:?} releases the holds of case {:?}", exchange.request.client->name,
-                 request->case_id);
-    policy_.release_holds(request->case_id, request->expected_tag,
+    QueryParameters parameters = exchange.parameters;
+    const auto condition = admin::extract_change_condition(parameters, /*needs_tag=*/true);
+    HAUL_TRY(condition);
+    const auto case_id = admin::parse_release_request(std::move(parameters));
+    HAUL_TRY(case_id);
+    if (condition->is_reservation) {
+      policy_.reserve_release(*case_id, make_responder(admin::make_reservation_response, exchange));
+      return {};
+    }
+    spdlog::info("{:?} releases the holds of case {:?}", exchange.request.client->name, *case_id);
+    policy_.release_holds(*case_id, condition->expected_tag,
                           make_responder(admin::make_holds_response, exchange));
     return {};
   }
@@ -56,12 +70,18 @@ class PolicyRoutes {
   }
 
   Expected<> set_retention(const Exchange& exchange) const {
-    auto request = admin::parse_retention_request(exchange.parameters, exchange.request.body);
-    HAUL_TRY(request);
-    auto& [rules, expected_tag] = *request;
-    rules.operator_name = exchange.request.client->name;
-    spdlog::info("{:?} sets {} retention rules", rules.operator_name, rules.rules.size());
-    policy_.set_retention(std::move(rules), expected_tag,
+    QueryParameters parameters = exchange.parameters;
+    const auto condition = admin::extract_change_condition(parameters, /*needs_tag=*/true);
+    HAUL_TRY(condition);
+    auto rules = admin::parse_retention_request(std::move(parameters), exchange.request.body);
+    HAUL_TRY(rules);
+    if (condition->is_reservation) {
+      policy_.reserve_retention(make_responder(admin::make_reservation_response, exchange));
+      return {};
+    }
+    rules->operator_name = exchange.request.client->name;
+    spdlog::info("{:?} sets {} retention rules", rules->operator_name, rules->rules.size());
+    policy_.set_retention(std::move(*rules), condition->expected_tag,
                           make_responder(admin::make_retention_response, exchange));
     return {};
   }

@@ -17,15 +17,36 @@ std::size_t PolicyChecker::record_rules(const catalog::RetentionRules& rules) {
   return rule_sets_.size() - 1;
 }
 
-// A change that failed may still be running on a paused server, unless its operator has waited.
 void PolicyChecker::confirm_rules(std::size_t index) {
   for (std::size_t earlier = 0; earlier < index; ++earlier) {
     RuleSet& rule_set = rule_sets_[earlier];
-    if (rule_set.success_time <= rule_sets_[index].start_time) {
+    if (rule_set.finish_time <= rule_sets_[index].start_time) {
       rule_set.end_time = std::min(rule_set.end_time, world_.get_time());
     }
   }
-  rule_sets_[index].success_time = world_.get_time();
+  rule_sets_[index].finish_time = world_.get_time();
+  initial_end_time_ = std::min(initial_end_time_, world_.get_time());
+}
+
+void PolicyChecker::abandon_rules(std::size_t index) {
+  rule_sets_[index].finish_time = world_.get_time();
+}
+
+void PolicyChecker::check_shown_rules(const catalog::RetentionRules& shown, TimePoint start_time) {
+  const auto is_same_rule = [](const catalog::RetentionRule& left,
+                               const catalog::RetentionRule& right) {
+    return left.pattern.get_text() == right.pattern.get_text() && left.max_age == right.max_age;
+  };
+  bool is_current = shown.rules.empty() && initial_end_time_ >= start_time;
+  for (RuleSet& rule_set : rule_sets_) {
+    if (std::ranges::equal(rule_set.rules.rules, shown.rules, is_same_rule)) {
+      is_current |= rule_set.end_time >= start_time;
+    } else if (rule_set.finish_time <= start_time) {
+      rule_set.end_time = std::min(rule_set.end_time, world_.get_time());
+    }
+  }
+  if (!shown.rules.empty()) initial_end_time_ = std::min(initial_end_time_, world_.get_time());
+  if (!is_current) world_.report_violation("retention show has rules that were replaced");
 }
 
 void PolicyChecker::record_state(const storage::UploadRecord& record) {

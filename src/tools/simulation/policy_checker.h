@@ -23,6 +23,10 @@ class PolicyChecker {
   // Call it before `retention set` starts, and the next with the result when it has succeeded.
   std::size_t record_rules(const catalog::RetentionRules& rules);
   void confirm_rules(std::size_t index);
+  // Call it when that command has failed, or its operator has stopped waiting.
+  void abandon_rules(std::size_t index);
+  // Call it with the result of a `retention show` that has started at `start_time`.
+  void check_shown_rules(const catalog::RetentionRules& shown, TimePoint start_time);
 
   // A store's observer, before the AgeChecker.
   void record_state(const storage::UploadRecord& record);
@@ -39,8 +43,8 @@ class PolicyChecker {
   struct RuleSet {
     catalog::RetentionRules rules;
     TimePoint start_time;
-    TimePoint success_time = kNever;
-    TimePoint end_time = kNever;  // A later change has succeeded.
+    TimePoint finish_time = kNever;  // Of its command, with any result.
+    TimePoint end_time = kNever;     // A later command has set or shown other rules.
   };
   struct Version {
     storage::UploadState state;                       // Merged over all disks and all time.
@@ -54,6 +58,7 @@ class PolicyChecker {
   AgeChecker& age_checker_;
   std::vector<catalog::Hold> holds_;
   std::vector<RuleSet> rule_sets_;
+  TimePoint initial_end_time_ = kNever;  // As RuleSet::end_time, for the absence of rules.
   std::map<upload::VersionKey, Version> versions_;
   std::set<upload::VersionKey> expired_keys_;
 };

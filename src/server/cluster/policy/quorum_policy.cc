@@ -10,11 +10,72 @@ namespace {
 
 using catalog::Hold;
 using Holds = std::vector<Hold>;
-using HoldRecords = std::vector<HoldRecord>;
 
 // Longer than the first replica's takeover, and shorter than a client's timeout.
 constexpr Duration kDecisionTimeout = 10s;
 constexpr Duration kPollInterval = 100ms;
+
+std::string make_record_tag(const PolicyRecords& records) {
+  return std::to_string(records.front().state.policy.reserved_revision);
+}
+
+// As the tag of `hold list`, unless a record is not settled.
+Expected<std::string> make_case_tag(const PolicyRecords& records) {
+  Expected<Holds> holds = decode_holds(records);
+  HAUL_TRY(holds);
+  for (const catalog::Version& record : records) {
+    if (record.state.policy.content.empty())
+      holds->push_back({.reserved_revision = record.state.policy.reserved_revision});
+  }
+  return catalog::compute_hold_tag(*holds);
+}
+
+Error make_expired_tag_error() {
+  return {ErrorCause::kUnavailable,
+          "if_tag has expired, since another change has begun or a read has ended its reservation, "
+          "so nothing is changed; check the state, and repeat the command"};
+}
+
+void reserve_record(Context& context, const VersionKey& key, Callback<std::string> callback) {
+  read_policy_records(context, {key},
+                      [&context, callback = std::move(callback)](Expected<PolicyRecords> records) {
+                        if (!records) return callback(make_unexpected(records.error()));
+                        reserve_policy_records(context, std::move(*records),
+                                               [callback](const Expected<PolicyRecords>& reserved) {
+                                                 callback(reserved.map(make_record_tag));
+                                               });
+                      });
+}
+
+void read_tagged_record(Context& context, const VersionKey& key, catalog::Policy::Tag expected_tag,
+                        Callback<PolicyRecords> callback) {
+  read_policy_records(context, {key},
+                      [expected_tag = std::move(expected_tag),
+                       callback = std::move(callback)](Expected<PolicyRecords> records) {
+                        if (records && expected_tag && make_record_tag(*records) != *expected_tag)
+                          return callback(make_unexpected(make_expired_tag_error()));
+                        callback(std::move(records));
+                      });
+}
+
+Error make_absent_case_error(const std::string& case_id) {
+  return {ErrorCause::kNotFound, fmt::format("case {:?} has no hold", case_id)};
+}
+
+// With the records of its unfinished additions, which a release ends.
+void read_case_records(Context& context, const std::string& case_id,
+                       Callback<PolicyRecords> callback) {
+  read_hold_records(context, {},
+                    [case_id, callback = std::move(callback)](Expected<PolicyRecords> records) {
+                      if (!records) return callback(std::move(records));
+                      std::erase_if(*records, [&](const catalog::Version& record) {
+                        return !is_hold_key_of_case(record.key, case_id);
+                      });
+                      if (records->empty())
+                        return callback(make_unexpected(make_absent_case_error(case_id)));
+                      callback(std::move(records));
+                    });
+}
 
 class HoldAddition : public std::enable_shared_from_this<HoldAddition> {
  public:
@@ -23,29 +84,36 @@ class HoldAddition : public std::enable_shared_from_this<HoldAddition> {
     hold_.unix_seconds = estimate_save_unix_seconds(context_);
   }
 
-  void check_limit() {
-    read_holds(context_, hold_.truck,
-               std::bind_front(&HoldAddition::write_hold, shared_from_this()));
+  void check_limit(catalog::Policy::Tag expected_tag) {
+    read_hold_records(context_, hold_.truck,
+                      [this, self = shared_from_this(),
+                       expected_tag = std::move(expected_tag)](Expected<PolicyRecords> records) {
+                        if (!records) return callback_(make_unexpected(records.error()));
+                        const VersionKey key = make_hold_key(hold_);
+                        std::erase_if(*records, [&](const catalog::Version& record) {
+                          return record.key == key || record.state.policy.content.empty();
+                        });
+                        if (records->size() >= catalog::kMaxHoldCountPerTruck) {
+                          return callback_(make_error(ErrorCause::kLimitExceeded,
+                                                      "truck {:?} has {} holds, which is the limit",
+                                                      hold_.truck, records->size()));
+                        }
+                        read_tagged_record(context_, key, expected_tag,
+                                           std::bind_front(&HoldAddition::write_hold, self));
+                      });
   }
 
  private:
-  // A repeated hold is written again, since the manifest of a failed release may outrank it.
-  void write_hold(const Expected<Holds>& holds) {
-    if (!holds) return callback_(make_unexpected(holds.error()));
-    const VersionKey key = make_hold_key(hold_);
-    if (const auto same = std::ranges::find(*holds, key, make_hold_key); same != holds->end()) {
-      hold_ = *same;
-    } else if (holds->size() >= catalog::kMaxHoldCountPerTruck) {
-      return callback_(make_error(ErrorCause::kLimitExceeded,
-                                  "truck {:?} has {} holds, which is the limit", hold_.truck,
-                                  holds->size()));
-    }
-    write_policy_record(context_, key, std::string(to_string_view(encode_tagged(hold_))),
-                        /*expected_revision=*/std::nullopt,
-                        [self = shared_from_this()](const Expected<std::uint64_t>& revision) {
-                          if (!revision) return self->callback_(make_unexpected(revision.error()));
-                          self->list_versions();
-                        });
+  // A repeated hold is written again, which ends the releases that have an earlier tag.
+  void write_hold(Expected<PolicyRecords> records) {
+    if (!records) return callback_(make_unexpected(records.error()));
+    std::string content = records->front().state.policy.content;
+    if (content.empty()) content = to_string_view(encode_tagged(hold_));
+    change_policy_records(context_, std::move(*records), content,
+                          [self = shared_from_this()](const Expected<PolicyRecords>& written) {
+                            if (!written) return self->callback_(make_unexpected(written.error()));
+                            self->list_versions();
+                          });
   }
 
   // A deletion whose intent this list misses reads the hold afterwards.
@@ -174,102 +242,86 @@ class HoldAddition : public std::enable_shared_from_this<HoldAddition> {
   TimePoint expiry_time_;
 };
 
-void read_settled_holds(Context& context, PolicyWrites selection, Callback<HoldRecords> callback) {
-  context.post_event([&context, selection, callback = std::move(callback)] {
-    complete_policy_writes(context, selection, [&context, callback](const Expected<>& result) {
-      result ? read_hold_records(context, {}, callback) : callback(make_unexpected(result.error()));
-    });
-  });
-}
-
-// From `first_index` on, a bounded number at a time. They are not read again, so a release that
-// outlasts its client removes no hold that was added again meanwhile.
-void write_releases(Context& context, const std::shared_ptr<HoldRecords>& holds,
-                    std::size_t first_index, const Callback<Holds>& callback) {
-  if (first_index == holds->size()) return callback(extract_holds(std::move(*holds)));
-  const std::size_t count = std::min(holds->size() - first_index, kMaxConcurrentPolicyWriteCount);
-  const auto result = std::make_shared<Expected<>>();
-  const auto release_hold = [&](std::size_t index, const std::function<void()>& finish_step) {
-    const HoldRecord& record = (*holds)[first_index + index];
-    replace_policy_record(context, make_hold_key(record.hold), record.state, "",
-                          [result, finish_step](const Expected<std::uint64_t>& revision) {
-                            if (!revision) *result = make_unexpected(revision.error());
-                            finish_step();
-                          });
-  };
-  Join::run_steps(context, count, release_hold, [=, &context] {
-    if (!*result) return callback(make_unexpected(result->error()));
-    write_releases(context, holds, first_index + count, callback);
-  });
-}
-
 }  // namespace
 
-void QuorumPolicy::add_hold(Hold hold, Callback<catalog::HoldResult> callback) {
-  context_.post_event([this, hold = std::move(hold), callback = std::move(callback)] {
-    std::make_shared<HoldAddition>(context_, hold, callback)->check_limit();
+void QuorumPolicy::reserve_hold(Hold hold, Callback<std::string> callback) {
+  context_.post_event([this, key = make_hold_key(hold), callback = std::move(callback)] {
+    reserve_record(context_, key, callback);
+  });
+}
+
+void QuorumPolicy::reserve_release(std::string case_id, Callback<std::string> callback) {
+  const auto reserve_case = [this,
+                             callback = std::move(callback)](Expected<PolicyRecords> records) {
+    if (!records) return callback(make_unexpected(records.error()));
+    reserve_policy_records(context_, std::move(*records),
+                           [callback](const Expected<PolicyRecords>& reserved) {
+                             callback(reserved.and_then(make_case_tag));
+                           });
+  };
+  context_.post_event([this, case_id = std::move(case_id), reserve_case] {
+    read_case_records(context_, case_id, reserve_case);
+  });
+}
+
+void QuorumPolicy::reserve_retention(Callback<std::string> callback) {
+  context_.post_event([this, callback = std::move(callback)] {
+    reserve_record(context_, make_retention_key(), callback);
+  });
+}
+
+void QuorumPolicy::add_hold(Hold hold, Tag expected_tag, Callback<catalog::HoldResult> callback) {
+  context_.post_event([this, hold = std::move(hold), expected_tag = std::move(expected_tag),
+                       callback = std::move(callback)] {
+    std::make_shared<HoldAddition>(context_, hold, callback)->check_limit(expected_tag);
   });
 }
 
 void QuorumPolicy::list_holds(Callback<Holds> callback) {
-  read_settled_holds(context_, PolicyWrites::kHolds,
-                     [callback = std::move(callback)](Expected<HoldRecords> records) {
-                       callback(std::move(records).map(extract_holds));
-                     });
-}
-
-// It completes no failed release first, so that the repetition of one succeeds.
-void QuorumPolicy::release_holds(std::string case_id, std::optional<std::string> expected_tag,
-                                 Callback<Holds> callback) {
-  const auto release_case = [this, case_id = std::move(case_id),
-                             expected_tag = std::move(expected_tag),
-                             callback = std::move(callback)](Expected<HoldRecords> holds) {
-    if (!holds) return callback(make_unexpected(holds.error()));
-    std::erase_if(*holds, [&](const HoldRecord& record) { return record.hold.case_id != case_id; });
-    if (holds->empty()) {
-      return callback(make_error(ErrorCause::kNotFound, "case {:?} has no hold", case_id));
-    }
-    if (expected_tag && catalog::compute_hold_tag(extract_holds(*holds)) != *expected_tag) {
-      return callback(make_error(ErrorCause::kUnavailable,
-                                 "the holds of case {:?} have changed since they were read, so "
-                                 "none is released; check them, and repeat the command",
-                                 case_id));
-    }
-    write_releases(context_, std::make_shared<HoldRecords>(std::move(*holds)), 0, callback);
-  };
-  read_settled_holds(context_, PolicyWrites::kHoldAdditions, release_case);
-}
-
-void QuorumPolicy::set_retention(catalog::RetentionRules rules,
-                                 std::optional<catalog::RetentionTag> expected_tag,
-                                 Callback<catalog::RetentionRules> callback) {
   context_.post_event(
-      [this, rules = std::move(rules), expected_tag, callback = std::move(callback)]() mutable {
-        rules.unix_seconds = estimate_save_unix_seconds(context_);
-        rules.tag.unix_seconds = rules.unix_seconds;
-        std::optional<std::uint64_t> expected_revision;
-        if (expected_tag) {
-          expected_revision = expected_tag->reserved_revision;
-          rules.unix_seconds = std::min(rules.unix_seconds, expected_tag->unix_seconds);
-        }
-        write_policy_record(context_, make_retention_key(), encode_retention_rules(rules),
-                            expected_revision,
-                            [rules, callback](const Expected<std::uint64_t>& revision) mutable {
-                              if (!revision) return callback(make_unexpected(revision.error()));
-                              rules.revision = rules.tag.reserved_revision = *revision;
-                              callback(rules);
-                            });
+      [this, callback = std::move(callback)] { read_all_holds(context_, callback); });
+}
+
+void QuorumPolicy::release_holds(std::string case_id, Tag expected_tag, Callback<Holds> callback) {
+  const auto release_case = [this, case_id, expected_tag = std::move(expected_tag),
+                             callback = std::move(callback)](Expected<PolicyRecords> records) {
+    Expected<Holds> holds = records.and_then(decode_holds);
+    if (!holds) return callback(std::move(holds));
+    if (expected_tag && make_case_tag(*records) != *expected_tag)
+      return callback(make_unexpected(make_expired_tag_error()));
+    if (holds->empty()) holds = make_unexpected(make_absent_case_error(case_id));
+    change_policy_records(context_, std::move(*records), "",
+                          [holds, callback](const Expected<PolicyRecords>& written) {
+                            callback(written ? holds : make_unexpected(written.error()));
+                          });
+  };
+  context_.post_event([this, case_id = std::move(case_id), release_case] {
+    read_case_records(context_, case_id, release_case);
+  });
+}
+
+void QuorumPolicy::set_retention(catalog::RetentionRules rules, Tag expected_tag,
+                                 Callback<catalog::RetentionRules> callback) {
+  auto write_rules = [this, rules = std::move(rules),
+                      callback = std::move(callback)](Expected<PolicyRecords> records) mutable {
+    if (!records) return callback(make_unexpected(records.error()));
+    rules.unix_seconds = estimate_save_unix_seconds(context_);
+    change_policy_records(context_, std::move(*records), encode_retention_rules(rules),
+                          [rules, callback](const Expected<PolicyRecords>& written) mutable {
+                            if (!written) return callback(make_unexpected(written.error()));
+                            rules.revision = written->front().state.policy.revision;
+                            callback(rules);
+                          });
+  };
+  context_.post_event(
+      [this, expected_tag = std::move(expected_tag), write_rules = std::move(write_rules)] {
+        read_tagged_record(context_, make_retention_key(), expected_tag, write_rules);
       });
 }
 
 void QuorumPolicy::get_retention(Callback<catalog::RetentionRules> callback) {
-  context_.post_event([this, callback = std::move(callback)] {
-    complete_policy_writes(context_, PolicyWrites::kRetention,
-                           [this, callback](const Expected<>& result) {
-                             result ? read_retention_rules(context_, callback)
-                                    : callback(make_unexpected(result.error()));
-                           });
-  });
+  context_.post_event(
+      [this, callback = std::move(callback)] { read_retention_rules(context_, callback); });
 }
 
 }  // namespace haul::cluster

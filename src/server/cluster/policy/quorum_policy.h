@@ -11,12 +11,17 @@ class QuorumPolicy final : public catalog::Policy {
   QuorumPolicy(Context& context, RetentionScan& retention)
       : context_(context), retention_(retention) {}
 
-  void add_hold(catalog::Hold hold, Callback<catalog::HoldResult> callback) override;
+  using Policy::add_hold;
+
+  void reserve_hold(catalog::Hold hold, Callback<std::string> callback) override;
+  void reserve_release(std::string case_id, Callback<std::string> callback) override;
+  void reserve_retention(Callback<std::string> callback) override;
+  void add_hold(catalog::Hold hold, Tag expected_tag,
+                Callback<catalog::HoldResult> callback) override;
   void list_holds(Callback<std::vector<catalog::Hold>> callback) override;
-  void release_holds(std::string case_id, std::optional<std::string> expected_tag,
+  void release_holds(std::string case_id, Tag expected_tag,
                      Callback<std::vector<catalog::Hold>> callback) override;
-  void set_retention(catalog::RetentionRules rules,
-                     std::optional<catalog::RetentionTag> expected_tag,
+  void set_retention(catalog::RetentionRules rules, Tag expected_tag,
                      Callback<catalog::RetentionRules> callback) override;
   void get_retention(Callback<catalog::RetentionRules> callback) override;
   [[nodiscard]] catalog::RetentionStatistics get_retention_statistics() const override {

@@ -13,6 +13,8 @@ constexpr Duration kRulesPollInterval = 2s;
 // lowest max_age, within the limit.
 constexpr int kPassIntervalDivisor = 100;
 constexpr Duration kMaxPassInterval = 6h;
+// The poll ends only a change whose client has given up.
+constexpr Duration kAbandonedChangeTimeout = 20s;
 constexpr Duration kRetryInterval = 1min;
 // Of one truck or several. Each is listed while the deletions of the previous ones run.
 constexpr std::size_t kMaxRunningPageCount = 4;
@@ -47,14 +49,16 @@ void RetentionScan::start_due_work() {
     return;
   }
   poll_time_ = kNever;
-  read_retention_rules(context_, std::bind_front(&RetentionScan::handle_rules, this));
+  read_retention_rules(context_, std::bind_front(&RetentionScan::handle_rules, this),
+                       kAbandonedChangeTimeout);
 }
 
 void RetentionScan::handle_rules(Expected<catalog::RetentionRules> rules) {
   poll_time_ = context_.now + kRulesPollInterval;
+  statistics_.failure = rules ? pass_failure_ : rules.error().message;
   if (!rules) return;
   latest_revision_ = rules->revision;
-  if (rules->rules.empty()) statistics_.failure.clear();
+  if (rules->rules.empty()) statistics_.failure = pass_failure_ = "";
   if (pass_ || rules->rules.empty()) return;
   std::tuple basis(rules->revision, context_.get_map_version(), list_silent_servers());
   const Duration uptime = context_.store.get_uptime();
@@ -212,7 +216,7 @@ void RetentionScan::count_result(const Expected<catalog::RemoveResult>& result,
 
 void RetentionScan::finish_pass() {
   ++statistics_.pass_count;
-  statistics_.failure = pass_->failure ? pass_->failure->message : "";
+  statistics_.failure = pass_failure_ = pass_->failure ? pass_->failure->message : "";
   next_pass_uptime_ = pass_->start_uptime + compute_pass_interval(pass_->rules);
   if (pass_->failure) {
     // A fleet's pass takes long, and one failing truck must not make it continuous.

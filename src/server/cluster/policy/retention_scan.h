@@ -56,6 +56,7 @@ class RetentionScan {
   // What the latest pass assumed. Another one is due as soon as any of it changes.
   std::tuple<std::uint64_t, std::uint64_t, std::vector<ServerId>> pass_basis_;
   Duration next_pass_uptime_{};
+  std::string pass_failure_;  // Of the latest pass.
   catalog::RetentionStatistics statistics_;
 };
 

@@ -3,42 +3,30 @@
 #pragma once
 
 #include "server/catalog/policy.h"
-#include "server/cluster/core/context.h"
+#include "server/cluster/quorum/policy_ballots.h"
 
 namespace haul::cluster {
 
-inline constexpr std::size_t kMaxConcurrentPolicyWriteCount = 512;
-
-struct HoldRecord {
-  catalog::Hold hold;
-  UploadState state;
-};
-
-std::vector<catalog::Hold> extract_holds(std::vector<HoldRecord> records);
+// A read ends a change that has not advanced for so long. It leaves a client time for the result.
+inline constexpr Duration kPolicyIdleTimeout = 5s;
 
 // Holds with the same case and scope share it.
 VersionKey make_hold_key(const catalog::Hold& hold);
 VersionKey make_retention_key();
+bool is_hold_key_of_case(const VersionKey& key, const std::string& case_id);
 
-// Without `truck`, of all trucks. Each includes every change that succeeded before the call.
-void read_holds(Context& context, const std::optional<std::string>& truck,
-                Callback<std::vector<catalog::Hold>> callback);
-// The records that are not released, for a later change.
+// The records that have a hold or are not settled. Without `truck`, of all trucks.
 void read_hold_records(Context& context, const std::optional<std::string>& truck,
-                       Callback<std::vector<HoldRecord>> callback);
-void read_retention_rules(Context& context, Callback<catalog::RetentionRules> callback);
+                       Callback<PolicyRecords> callback);
+// Skips the released ones.
+Expected<std::vector<catalog::Hold>> decode_holds(const PolicyRecords& records);
 
-// Completes the changes that the archive may have although they failed, so that no later rebuild
-// contradicts the next read.
-enum class PolicyWrites : std::uint8_t { kHolds, kHoldAdditions, kRetention };
-void complete_policy_writes(Context& context, PolicyWrites selection, const Callback<>& callback);
-
-// Returns the new revision. `expected_revision` is the highest reserved one.
-void write_policy_record(Context& context, const VersionKey& key, std::string content,
-                         std::optional<std::uint64_t> expected_revision,
-                         Callback<std::uint64_t> callback);
-// The same after `old_state` was read. It outranks no change that has started since that read.
-void replace_policy_record(Context& context, const VersionKey& key, UploadState old_state,
-                           std::string content, Callback<std::uint64_t> callback);
+// These include every change that has succeeded before the call, and settle those that have not.
+void read_all_holds(Context& context, Callback<std::vector<catalog::Hold>> callback);
+// For a deletion. It does not wait for additions that have yet to be accepted.
+void read_holds(Context& context, const std::string& truck,
+                Callback<std::vector<catalog::Hold>> callback);
+void read_retention_rules(Context& context, Callback<catalog::RetentionRules> callback,
+                          Duration idle_timeout = kPolicyIdleTimeout);
 
 }  // namespace haul::cluster

@@ -4,6 +4,7 @@
 #include "server/cluster/quorum/deletion_forwarding.h"
 #include "server/cluster/quorum/durable_state.h"
 #include "server/cluster/quorum/join.h"
+#include "server/cluster/quorum/policy_records.h"
 
 namespace haul::cluster {
 namespace {
@@ -50,11 +51,12 @@ class Removal : public std::enable_shared_from_this<Removal> {
     // A version that is already removed remains if an earlier call failed to delete its objects.
     std::erase_if(versions_, [&](const ListedVersion& version) {
       const UploadState& state = version.committed.state;
-      if (!meets_conditions(version)) return true;
+      if (!meets_conditions(version) || held_keys_.contains(version.key)) return true;
       return !query_.includes_hidden && !state.is_live() && !version.write_back_failure &&
              (query_.keep_exported || !has_deletable_object(state));
     });
     if (versions_.empty()) {
+      if (hold_error_) return callback_(make_unexpected(*hold_error_));
       if (page->history_error) return callback_(make_unexpected(*page->history_error));
       return callback_(
           make_error(ErrorCause::kNotFound, "{} does not exist", describe_filter(query_.filter)));
@@ -73,7 +75,7 @@ class Removal : public std::enable_shared_from_this<Removal> {
     }
     const auto unfenced = std::ranges::find_if(
         versions_, [this](const ListedVersion& version) { return needs_fence(version); });
-    if (unfenced != versions_.end()) return fence_version(*unfenced);
+    if (unfenced != versions_.end()) return fence_unless_held(*unfenced);
     if (context_.archive == nullptr && !query_.keep_exported &&
         std::ranges::any_of(versions_, [](const ListedVersion& version) {
           return has_deletable_object(version.committed.state);
@@ -127,6 +129,20 @@ class Removal : public std::enable_shared_from_this<Removal> {
            !fences_.contains(version.key);
   }
 
+  // A fence makes the truck send the file again. The decision reads the holds for itself.
+  void fence_unless_held(const ListedVersion& version) {
+    read_holds(context_, version.key.truck,
+               [this, self = shared_from_this(),
+                version](const Expected<std::vector<catalog::Hold>>& holds) {
+                 if (!holds) return callback_(make_unexpected(holds.error()));
+                 const auto error = find_hold_error(*holds, version.key, version.committed.state);
+                 if (!error) return fence_version(version);
+                 hold_error_ = error;
+                 held_keys_.insert(version.key);
+                 read_versions();
+               });
+  }
+
   void fence_version(const ListedVersion& version) {
     const storage::Attempt& attempt = version.committed.state.latest_attempt;
     fences_[version.key] = attempt;
@@ -140,7 +156,7 @@ class Removal : public std::enable_shared_from_this<Removal> {
   // A temporary failure is preferred, since repeating the removal then deletes more.
   void report_results(const DeletionResults& results) const {
     catalog::RemoveResult total;
-    std::optional<Error> failure;
+    std::optional<Error> failure = hold_error_;
     for (const Expected<catalog::RemoveResult>& result : results) {
       if (result) {
         std::ranges::copy(result->kept_keys, std::back_inserter(total.kept_keys));
@@ -159,6 +175,8 @@ class Removal : public std::enable_shared_from_this<Removal> {
   ListScope scope_ = ListScope::kQuorum;
   std::vector<ListedVersion> versions_;
   std::map<VersionKey, storage::Attempt> fences_;
+  std::set<VersionKey> held_keys_;  // They would have needed a fence.
+  std::optional<Error> hold_error_;
 };
 
 class RemovalBatch : public std::enable_shared_from_this<RemovalBatch> {
