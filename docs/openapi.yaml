@@ -34,6 +34,10 @@ paths:
           in: query
           schema: {type: integer}
           description: With truck, once its root number has risen. Skips the catalog's entries with a root_number up to this.
+        - name: after_root_id
+          in: query
+          schema: {type: integer}
+          description: With after_root, that root's id. Ask whenever a truck's id has changed, since a restored archive repeats numbers.
         - name: hidden
           in: query
           schema: {type: boolean, default: false}
@@ -60,6 +64,8 @@ paths:
                   time: {type: string, format: date-time, description: "Only with hidden: the cluster's."}
                   positions: {type: array, items: {type: string}, description: Only with changed_since.}
                   root_numbers: {type: object, additionalProperties: {type: integer}, description: "Likewise, by truck."}
+                  root_ids: {type: object, additionalProperties: {type: integer}, description: Likewise; 0 if unknown.}
+                  root_replaced: {type: boolean, description: "Only if after_root_id does not match, so that after_root counts as 0."}
         default: {$ref: "#/components/responses/Error"}
     delete:
       operationId: removeBatch

@@ -8,6 +8,8 @@ const
   COPY_UNSETTLED: true;
   HORIZON_OF_EVERY_PARTITION: true;
   READ_CHECKPOINTS_LAST: true;   -- false: a rebuild reads them only before the manifests
+  COPIES_ARCHIVE: false;         -- instead of the faults: a rebuild from a copy of the running archive, made in the order of its keys
+  NAME_LATER_MANIFESTS: true;    -- a checkpoint names them, and a rebuild requires them
 
 type
   Partition: 1..2;
@@ -23,9 +25,10 @@ var
     step: enum {IDLE, MERGING, SCANNED};
     pass_cursor: Cursor;
     is_merged: array [Peer] of boolean;
-    checkpoint: record cursor: Cursor; has_entry: boolean; end;
+    checkpoint: record cursor: Cursor; has_entry, names_later_manifest: boolean; end;
   end;
   has_restored: boolean;
+  copy: record has_started: boolean; has_manifest, has_later_manifest: array [Partition] of boolean; expected: Cursor; end;
   rebuild: record step: 0..3; has_entry: array [Partition] of boolean; expected: Cursor; end;
 
 procedure read_checkpoints();
@@ -35,7 +38,7 @@ function is_archived(p: Partition): boolean;
 begin return partitions[p].has_manifest | partitions[p].has_later_manifest | partitions[p].checkpoint.has_entry; end;
 
 startstate begin
-  written := 0; announced := 0; clear partitions; has_restored := false; clear rebuild;
+  written := 0; announced := 0; clear partitions; has_restored := COPIES_ARCHIVE; clear rebuild; clear copy;
   for p: Partition do for r: Replica do partitions[p].is_checked[r] := true; end; end;
 end;
 
@@ -88,6 +91,7 @@ ruleset p: Partition do alias partition: partitions[p] do
   rule "write the checkpoint" partition.step = SCANNED ==> begin
     partition.checkpoint.cursor := CURSOR_BEFORE_MERGE ? partition.pass_cursor : announced;
     partition.checkpoint.has_entry := partition.is_in_root;
+    partition.checkpoint.names_later_manifest := COPIES_ARCHIVE & NAME_LATER_MANIFESTS & partition.has_later_manifest;
     partition.step := IDLE; partition.pass_cursor := 0;
   end;
 
@@ -97,7 +101,26 @@ ruleset p: Partition do alias partition: partitions[p] do
   ==> begin partition.has_manifest := false; end;
 end; end;
 
-rule "rebuild: read the checkpoints" rebuild.step = 0 ==> begin rebuild.step := 1; rebuild.expected := announced; read_checkpoints(); end;
+rule "copy the manifests" COPIES_ARCHIVE & !copy.has_started ==> begin
+  copy.has_started := true; copy.expected := announced;
+  for p: Partition do
+    copy.has_manifest[p] := partitions[p].has_manifest; copy.has_later_manifest[p] := partitions[p].has_later_manifest;
+  end;
+end;
+
+-- The rebuild skips the manifests below the horizon.
+rule "copy the checkpoints, and rebuild from the copy"
+  copy.has_started & forall p: Partition do partitions[p].checkpoint.names_later_manifest -> copy.has_later_manifest[p] end
+==> begin
+  assert forall p: Partition do
+    p <= copy.expected ->
+      (partitions[p].checkpoint.has_entry | copy.has_later_manifest[p] |
+       (copy.has_manifest[p] & exists q: Partition do partitions[q].checkpoint.cursor < p end))
+  end "copy_restores_each_entry";
+  clear copy;
+end;
+
+rule "rebuild: read the checkpoints" !COPIES_ARCHIVE & rebuild.step = 0 ==> begin rebuild.step := 1; rebuild.expected := announced; read_checkpoints(); end;
 
 rule "rebuild: read the manifests" rebuild.step = 1 ==> begin
   rebuild.step := 2;

@@ -7,7 +7,6 @@ from harness.erasure import run_erase
 from harness.export_checks import export_files, make_config
 from harness.export_targets import DirectoryTarget
 from harness.ingest_tier import IngestTier
-from test_expected_failures import check_promise, expect_failure, poll_condition
 
 NAME = "confidential.mp4"
 # Names are forgotten after 14 times catalog_delay.
@@ -30,9 +29,8 @@ def has_name(target):
         return True  # A pass is running.
 
 
-@expect_failure()
-def test_verification_deletes_the_hash_list_of_a_forgotten_file(testbed, has_trigger):
-    """The trigger is that the erasure follows the first copy."""
+def test_verification_deletes_the_hash_list_of_a_forgotten_file(testbed):
+    """The erasure follows the first copy."""
     source, destination = DirectoryTarget(testbed), DirectoryTarget(testbed)
     tier = IngestTier(testbed, make_config(source, SETTINGS))
     [server] = tier.servers
@@ -44,10 +42,9 @@ def test_verification_deletes_the_hash_list_of_a_forgotten_file(testbed, has_tri
     def copy_archive():
         shutil.copytree(source.directory, destination.directory, dirs_exist_ok=True)
 
-    if has_trigger:
-        assert server.process.stop() == 0
-        copy_archive()
-        tier.start()
+    assert server.process.stop() == 0
+    copy_archive()
+    tier.start()
     run_erase(server, "--prefix", NAME, "--yes")
     wait_until(lambda: tier.sum_metric("cataloged_uploads") == 1 and not has_name(source),
                "the archive to forget the name")
@@ -60,5 +57,4 @@ def test_verification_deletes_the_hash_list_of_a_forgotten_file(testbed, has_tri
         assert result.returncode == 0, result.stderr
 
     assert not any("confidential" in key for key in destination.list_keys())
-    check_promise(poll_condition(lambda: not list_hash_lists(destination), 5),
-                  f"the new archive keeps the hash lists {list_hash_lists(destination)}")
+    assert not list_hash_lists(destination)

@@ -1,18 +1,16 @@
 """A data directory that was copied to another disk, which is mounted at the same path."""
 
-import shutil
 import subprocess
 
 from harness import wait_until
 from harness.export_checks import write_files
 from harness.ingest_tier import IngestTier, read_status
 from harness.mounts import mount_file_system
-from test_expected_failures import EXIT_ABSENT, check_promise, expect_failure
+from test_expected_failures import EXIT_ABSENT
 
 
-@expect_failure()
-def test_server_denies_no_file_while_its_new_disk_is_not_mounted(testbed, has_trigger):
-    """The trigger is that the original directory stays below the mount point."""
+def test_server_denies_no_file_while_its_new_disk_is_not_mounted(testbed):
+    """The original directory stays below the mount point."""
     mount_point = testbed.make_path("haul")
     mount_point.mkdir()
     data_directory = mount_point / "data"
@@ -24,8 +22,6 @@ def test_server_denies_no_file_while_its_new_disk_is_not_mounted(testbed, has_tr
     disk = mount_file_system(testbed, testbed.make_path("disk"), "-t", "tmpfs", "-o", "size=1g",
                              "tmpfs")
     subprocess.run(["cp", "-a", data_directory, disk], check=True)
-    if not has_trigger:
-        shutil.rmtree(data_directory)
     mount_file_system(testbed, mount_point, "--bind", disk)
     tier.start()
     tier.send_files(list(write_files(testbed, {"later.mp4": 1000}, seed=1)))
@@ -38,5 +34,4 @@ def test_server_denies_no_file_while_its_new_disk_is_not_mounted(testbed, has_tr
     server.start()
     result = server.run_admin("get", "--truck", "truck-1", "later.mp4")
     status = read_status(server)
-    check_promise(result.returncode != EXIT_ABSENT and not status["ready"],
-                  f"`get` exits with {result.returncode}, and ready={status['ready']}")
+    assert result.returncode != EXIT_ABSENT and not status["ready"], (result, status)

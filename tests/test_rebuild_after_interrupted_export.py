@@ -43,8 +43,7 @@ def test_erase_deletes_an_object_whose_manifest_was_not_written(testbed, has_tri
                   f"erase exits with 0 and leaves {stub.list_keys()}")
 
 
-@expect_failure()
-def test_cursor_repeats_nothing_if_a_root_has_no_checkpoint(testbed, has_trigger):
+def test_cursor_repeats_nothing_if_a_root_has_no_checkpoint(testbed):
     stub, tier = start_tier(testbed, 3)
     cursor_path = testbed.make_path("pipeline.cursor")
 
@@ -53,15 +52,10 @@ def test_cursor_repeats_nothing_if_a_root_has_no_checkpoint(testbed, has_trigger
         assert result.returncode == 0, result.stderr
         return [json.loads(line)["name"] for line in result.stdout.splitlines()]
 
-    if has_trigger:
-        refuse_index_writes(stub, "/t/")
+    refuse_index_writes(stub, "/t/")
     export_files(tier, {"clip.mp4": 1000})
     tier.wait_for_metric("cataloged_uploads", 3)
-    if not has_trigger:
-        wait_until(lambda: not any("/s/" in key for key in list(stub.objects)),
-                   "the deletion of the manifests")
     assert list_new_names() == ["clip.mp4"]
     assert list_new_names() == []
     rebuild_index(stub, tier)
-    repeated_names = list_new_names()
-    check_promise(not repeated_names, f"the cursor prints {repeated_names} again")
+    assert list_new_names() == []

@@ -8,7 +8,6 @@ from harness.s3_stub import make_error
 from test_archive import run_get
 from test_archive_identity import start_on_empty_disks
 from test_catalog import list_keys, start_tier, wait_for_segments
-from test_expected_failures import check_promise, expect_failure
 
 ERASED_FILE_COUNT = 300
 LISTINGS_PER_SECOND = 200
@@ -39,8 +38,7 @@ def refuse_checkpoint(request):
     return make_error(503, "SlowDown") if is_checkpoint else refuse_batch_deletion(request)
 
 
-@expect_failure()
-def test_rebuild_does_not_list_the_roots_for_each_removal(testbed, has_trigger):
+def test_rebuild_does_not_list_the_roots_for_each_removal(testbed):
     stub, tier = start_tier(testbed, 3)
     stub.intercept_request = refuse_batch_deletion
     export_files(tier, {"kept.mp4": 1000})
@@ -50,10 +48,9 @@ def test_rebuild_does_not_list_the_roots_for_each_removal(testbed, has_trigger):
     export_files(tier, {f"old-{index}.mp4": 10 for index in range(ERASED_FILE_COUNT)}, seed=1)
     wait_until(lambda: tier.servers[0].run_admin(
         "erase", "--truck", "truck-1", "--prefix", "old-", "--yes").returncode == 0, "the erasure")
-    if has_trigger:
-        stub.intercept_request = refuse_checkpoint
-        tier.restart_with_config(make_config(stub, 'catalog_delay = "0s"'))
-        wait_until(lambda: first_keys - set(list_keys(stub, "/catalog/")), "a segment's deletion")
+    stub.intercept_request = refuse_checkpoint
+    tier.restart_with_config(make_config(stub, 'catalog_delay = "0s"'))
+    wait_until(lambda: first_keys - set(list_keys(stub, "/catalog/")), "a segment's deletion")
     tier.kill()
 
     listings = ListingQueue()
@@ -62,5 +59,4 @@ def test_rebuild_does_not_list_the_roots_for_each_removal(testbed, has_trigger):
     start_on_empty_disks(tier)
     wait_until(lambda: listings.root_listing_count > ERASED_FILE_COUNT
                or run_get(tier.servers[0], "kept.mp4").returncode == 0, "the rebuild")
-    check_promise(listings.root_listing_count <= ERASED_FILE_COUNT,
-                  f"the rebuild of one truck has {listings.root_listing_count=}")
+    assert listings.root_listing_count <= ERASED_FILE_COUNT

@@ -1,4 +1,4 @@
-# A foreign file beside the manifests blocks a restart (open)
+# A foreign file beside the manifests blocks a restart
 
 **Found by** an independent test of the connectors.
 
@@ -9,6 +9,6 @@ deletes it. The status calls it a damaged manifest whose deletion may lose uploa
 **Cause.** `src/server/exporter/manifest/manifest_restore.cc:100` counts every listed key that does not decode as damaged, even if no
 manifest can have that name, and `index_rebuild.cc:214` then waits.
 
-**Test.** `test_foreign_file_beside_the_manifests_does_not_block_a_restart` in `tests/test_archive_foreign_files.py`, an expected failure.
+**Test.** `test_foreign_file_beside_the_manifests_does_not_block_a_restart` in `tests/test_archive_foreign_files.py`.
 
-Open.
+**Fix.** A listing of manifests skips every key that does not end with a SHA-256, as those of all formats do.

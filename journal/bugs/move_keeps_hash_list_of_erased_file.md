@@ -11,4 +11,5 @@ those that derive from them.
 
 **Test:** `test_verification_deletes_the_hash_list_of_a_forgotten_file` in tests/test_erasure_before_archive_move.py.
 
-**Open.**
+**Fix.** It deletes the object's hash list or checksum list first, except a list of format 1, which other prefixes may share
+(`CatalogTest.AVerificationDeletesTheListOfAForgottenPrefix`). The intent stays: like the catalog's markers, it is only a hash of the key.

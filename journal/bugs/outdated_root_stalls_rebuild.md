@@ -13,4 +13,5 @@ whole page of manifests.
 
 **Test.** `test_rebuild_does_not_list_the_roots_for_each_removal` bounds the listings, since the stall's duration depends on the store.
 
-Open.
+**Fix.** An empty disk, or a backup that lacks a checkpoint's root, commits each truck's latest root object before it reads the manifests; see
+[rebuild_from_copies.md](../rebuild_from_copies.md). A backup that has every checkpoint's root does not, since it looks like a reboot.

@@ -11,4 +11,4 @@ checkpoint's earlier root, so those records come from manifests and have `root_n
 
 **Test.** `test_cursor_repeats_nothing_if_a_root_has_no_checkpoint`.
 
-Open.
+**Fix.** A full rebuild commits each truck's latest root object; see [rebuild_from_copies.md](../rebuild_from_copies.md).

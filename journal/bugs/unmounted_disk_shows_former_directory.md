@@ -11,4 +11,4 @@ before it compares the recorded mount point. The start then also overwrites that
 
 **Test:** `test_server_denies_no_file_while_its_new_disk_is_not_mounted` in tests/test_moved_data_directory.py.
 
-**Open.**
+**Fix.** The mount point is compared first. Moving a directory off a disk that is then unmounted now needs the `rm` that the status names.

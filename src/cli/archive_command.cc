@@ -40,12 +40,16 @@ Expected<std::string> send_change(Client& client, std::string_view path,
   }
 }
 
+std::string get_location(const Json& status) {
+  return escape_unprintable(status.at("members").at(0).at("location").get<std::string>());
+}
+
 Expected<> run_move(Client& client) {
   return Client::read_json(
       send_change(client, admin::kArchiveMovePath, {}), [](const Json& status) {
         return write_output(fmt::format(
             "the archive is at {}; keep the former one until `haul archive verify` has succeeded\n",
-            escape_unprintable(status.at("members").at(0).at("location").get<std::string>())));
+            get_location(status)));
       });
 }
 
@@ -113,7 +117,10 @@ Expected<> report_round(const Json& status, const ArchiveArguments& arguments) {
         fmt::format("the log of server {} names {} more\n", member.at("name").get<std::string>(),
                     defect_count - catalog::kMaxListedDefectCount);
   }
-  if (has_passed) text += "every exported object is in the archive and intact\n";
+  if (has_passed) {
+    text += fmt::format("every exported object is in the archive and intact, at {}\n",
+                        get_location(status));
+  }
   if (!has_passed && is_accepted) text += "the loss of these objects is accepted\n";
   HAUL_TRY(write_output(arguments.is_json ? status.dump() + "\n" : text));
   if (has_passed || is_accepted) return {};

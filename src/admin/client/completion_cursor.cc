@@ -17,7 +17,8 @@ struct StoredTruck {
   std::string name;
   std::uint64_t root_number = 0;
   std::vector<std::uint64_t> hashes;
-  HAUL_FIELDS(name, root_number, hashes)
+  std::uint64_t root_id = 0;
+  HAUL_FIELDS(name, root_number, hashes, root_id)
 };
 
 struct StoredCursor {
@@ -60,7 +61,7 @@ Expected<CompletionCursor> CompletionCursor::load(const std::filesystem::path& p
   cursor.completed_since_seconds = stored->completed_since_seconds;
   cursor.advance_positions(stored->positions);
   for (const StoredTruck& truck : stored->trucks)
-    cursor.advance_root(truck.name, truck.root_number, truck.hashes);
+    cursor.advance_root(truck.name, {truck.root_number, truck.root_id}, truck.hashes);
   return cursor;
 }
 
@@ -68,7 +69,8 @@ Expected<> CompletionCursor::save(const std::filesystem::path& path) const {
   StoredCursor stored{selection_, completed_since_seconds};
   for (const auto& [server, position] : positions_) stored.positions.push_back(position);
   for (const auto& [name, truck] : trucks_)
-    stored.trucks.push_back({name, truck.root_number, {truck.hashes.begin(), truck.hashes.end()}});
+    stored.trucks.push_back(
+        {name, truck.root.number, {truck.hashes.begin(), truck.hashes.end()}, truck.root.id});
   const std::string content(to_string_view(encode_tagged(stored)));
   return write_file_atomically(
       path, std::string(kCursorMagic) + compute_checksum(content) + content, 0644);
@@ -85,20 +87,20 @@ void CompletionCursor::advance_positions(const std::vector<std::string>& positio
     positions_[get_position_server(position)] = position;
 }
 
-std::uint64_t CompletionCursor::get_root_number(const std::string& truck) const {
+RootVersion CompletionCursor::get_root(const std::string& truck) const {
   const auto entry = trucks_.find(truck);
-  return entry == trucks_.end() ? 0 : entry->second.root_number;
+  return entry == trucks_.end() ? RootVersion() : entry->second.root;
 }
 
 bool CompletionCursor::add_completion(const std::string& truck, std::uint64_t hash,
                                       std::uint64_t root_number) {
   Truck& known = trucks_[truck];
-  return (root_number == 0 || root_number > known.root_number) && known.hashes.insert(hash).second;
+  return (root_number == 0 || root_number > known.root.number) && known.hashes.insert(hash).second;
 }
 
-void CompletionCursor::advance_root(const std::string& truck, std::uint64_t root_number,
+void CompletionCursor::advance_root(const std::string& truck, RootVersion root,
                                     std::vector<std::uint64_t> kept_hashes) {
-  trucks_[truck] = {root_number, {kept_hashes.begin(), kept_hashes.end()}};
+  trucks_[truck] = {root, {kept_hashes.begin(), kept_hashes.end()}};
 }
 
 }  // namespace haul::admin

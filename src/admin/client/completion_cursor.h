@@ -13,6 +13,13 @@
 
 namespace haul::admin {
 
+struct RootVersion {
+  std::uint64_t number = 0;
+  std::uint64_t id = 0;  // 0 if it is unknown.
+
+  auto operator<=>(const RootVersion&) const = default;
+};
+
 // The servers list whatever may be new, and this class knows what has been printed.
 class CompletionCursor {
  public:
@@ -25,18 +32,20 @@ class CompletionCursor {
   // `positions` are from the first page, of the servers that have answered for every page.
   void advance_positions(const std::vector<std::string>& positions);
 
-  [[nodiscard]] std::uint64_t get_root_number(const std::string& truck) const;
+  [[nodiscard]] RootVersion get_root(const std::string& truck) const;
+  // The archive no longer has that root, so any entry may be new.
+  void forget_root(const std::string& truck) { trucks_[truck].root = {}; }
   // Notes a completion, and returns true if it is new. `root_number` is that of its entry.
   bool add_completion(const std::string& truck, std::uint64_t hash, std::uint64_t root_number);
   // Every completion up to that root has been added. Of the others, only `kept_hashes` exist.
-  void advance_root(const std::string& truck, std::uint64_t root_number,
+  void advance_root(const std::string& truck, RootVersion root,
                     std::vector<std::uint64_t> kept_hashes);
 
   std::optional<std::int64_t> completed_since_seconds;  // It also applies to later calls.
 
  private:
   struct Truck {
-    std::uint64_t root_number = 0;
+    RootVersion root;
     absl::flat_hash_set<std::uint64_t> hashes;  // Of the printed completions beyond that root.
   };
 

@@ -89,7 +89,7 @@ std::uint64_t hash_completion(const JsonValue& upload) {
 }
 
 // Lists the index's changes, and then the catalog's new entries of each truck whose root has
-// advanced.
+// changed.
 class CompletionList {
  public:
   CompletionList(Client& client, CompletionCursor& cursor, QueryParameters parameters, bool is_json,
@@ -108,8 +108,8 @@ class CompletionList {
       return write_page(page);
     }));
     cursor_.advance_positions(positions_.value_or(std::vector<std::string>()));
-    for (const auto& [truck, number] : root_numbers_) {
-      if (number > cursor_.get_root_number(truck)) HAUL_TRY(write_cataloged(truck, number));
+    for (const auto& [truck, root] : roots_) {
+      if (root != cursor_.get_root(truck)) HAUL_TRY(write_cataloged(truck, root));
     }
     return {};
   }
@@ -127,28 +127,35 @@ class CompletionList {
       return std::ranges::count(positions, get_position_server(position), get_position_server) == 0;
     });
     if (const JsonValue& numbers = get_member(page, "root_numbers"); numbers.IsObject()) {
+      std::map<std::string, std::uint64_t> ids;
+      if (const JsonValue& listed = get_member(page, "root_ids"); listed.IsObject()) {
+        for (const auto& [truck, id] : listed.GetObject()) ids[get_text(truck)] = get_number(id);
+      }
       for (const auto& [truck, number] : numbers.GetObject()) {
-        std::uint64_t& highest = root_numbers_[get_text(truck)];
-        highest = std::max(highest, get_number(number));
+        RootVersion& highest = roots_[get_text(truck)];
+        highest = std::max(highest, {get_number(number), ids[get_text(truck)]});
       }
     }
   }
 
-  Expected<> write_cataloged(const std::string& truck, std::uint64_t root_number) {
+  Expected<> write_cataloged(const std::string& truck, RootVersion root) {
+    const RootVersion known_root = cursor_.get_root(truck);
     QueryParameters parameters = parameters_;
     parameters.erase("truck");
-    parameters.insert(
-        {{"truck", truck}, {"after_root", std::to_string(cursor_.get_root_number(truck))}});
+    parameters.insert({{"truck", truck}, {"after_root", std::to_string(known_root.number)}});
+    if (known_root.id != 0) parameters.emplace("after_root_id", std::to_string(known_root.id));
     std::vector<std::uint64_t> kept_hashes;
     HAUL_TRY(visit_pages(client_, parameters, [&](const JsonValue& page) {
+      if (get_member(page, "root_replaced").IsTrue()) cursor_.forget_root(truck);
       for (const JsonValue& upload : page["uploads"].GetArray()) {
         const std::uint64_t number = get_number(get_member(upload, "root_number"));
-        if (get_member(upload, "complete").IsTrue() && (number == 0 || number > root_number))
+        if (get_member(upload, "complete").IsTrue() && (number == 0 || number > root.number))
           kept_hashes.push_back(hash_completion(upload));
       }
       return write_page(page);
     }));
-    cursor_.advance_root(truck, root_number, std::move(kept_hashes));
+    if (root.number >= cursor_.get_root(truck).number)
+      cursor_.advance_root(truck, root, std::move(kept_hashes));
     return {};
   }
 
@@ -169,7 +176,7 @@ class CompletionList {
   const OutputWriter& write_;
   std::string header_ = format_header(is_json_);
   std::optional<std::vector<std::string>> positions_;  // Empty before the first page.
-  std::map<std::string, std::uint64_t> root_numbers_;
+  std::map<std::string, RootVersion> roots_;
 };
 
 }  // namespace

@@ -135,6 +135,7 @@ Expected<ListRequest> parse_list_request(QueryParameters parameters) {
   ParameterReader reader(std::move(parameters));
   reader.read_optional("changed_since", request.query.changed_since, parse_positions);
   reader.read_optional("after_root", request.query.filter.after_root_number, parse_unsigned);
+  reader.read_optional("after_root_id", request.query.after_root_id, parse_unsigned);
   reader.read_optional("truck", request.query.truck, parse_text);
   reader.read_optional("prefix", request.query.name_prefix, parse_text);
   std::optional<Cursor> cursor;

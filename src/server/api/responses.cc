@@ -253,7 +253,11 @@ server::HttpResponse make_json_response(const UploadPage& page) {
     json.add_object("root_numbers", [&] {
       for (const auto& [truck, number] : page.root_numbers) json.add_number(truck, number);
     });
+    json.add_object("root_ids", [&] {
+      for (const auto& [truck, id] : page.root_ids) json.add_number(truck, id);
+    });
   }
+  if (page.is_root_replaced) json.add_flag("root_replaced", true);
   return json.finish_response();
 }
 

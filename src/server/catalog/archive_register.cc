@@ -3,14 +3,23 @@
 #include <algorithm>
 
 namespace haul::catalog {
+namespace {
 
-ArchiveRegister merge_registers(const ArchiveRegister& left, const ArchiveRegister& right) {
+ArchiveRegister merge_locations(const ArchiveRegister& left, const ArchiveRegister& right) {
   if (left.generation != right.generation) return left.generation > right.generation ? left : right;
   if (left.location == 0) return right;
   if (right.location == 0) return left;
   if (left.location != right.location) return {.generation = left.generation + 1};
   return {left.generation, left.location, left.is_confirmed || right.is_confirmed,
           std::max(left.round, right.round)};
+}
+
+}  // namespace
+
+ArchiveRegister merge_registers(const ArchiveRegister& left, const ArchiveRegister& right) {
+  ArchiveRegister merged = merge_locations(left, right);
+  merged.has_owner_keys = left.has_owner_keys || right.has_owner_keys;
+  return merged;
 }
 
 ArchiveRegister advance_register(const ArchiveAnnouncement& own,

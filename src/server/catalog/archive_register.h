@@ -32,6 +32,9 @@ struct ArchiveRegister {
   // A round has passed, or an operator has accepted the loss. A missing object is then lost.
   bool is_confirmed = false;
   VerificationRound round;
+  // The cluster has exported objects as the archive's owner, so their keys are outside
+  // `.clusters/`.
+  bool has_owner_keys = false;
 
   [[nodiscard]] bool is_round_running() const {
     return location != 0 && round.state == RoundState::kRunning;
@@ -41,7 +44,7 @@ struct ArchiveRegister {
            round.number == other.round.number;
   }
 
-  HAUL_FIELDS(generation, location, is_confirmed, round)
+  HAUL_FIELDS(generation, location, is_confirmed, round, has_owner_keys)
   bool operator==(const ArchiveRegister&) const = default;
 };
 
@@ -60,8 +63,9 @@ struct ArchiveAnnouncement {
   // Its [export] table's, once that target has answered and holds no conflicting cluster id.
   LocationHash configured_location = 0;
   PassResult pass;
+  bool has_target = false;  // Even one that has not answered.
 
-  HAUL_FIELDS(archive_register, configured_location, pass)
+  HAUL_FIELDS(archive_register, configured_location, pass, has_target)
   bool operator==(const ArchiveAnnouncement&) const = default;
 };
 

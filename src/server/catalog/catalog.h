@@ -128,6 +128,8 @@ struct ListQuery {
   // Lists only the records of the index that have changed on some server since its position, or on
   // a server without one. ListPage::root_numbers shows where others have left the index.
   std::optional<std::vector<ChangePosition>> changed_since;
+  // With `truck`: ListFilter::after_root_number applies only if that root has this CatalogRoot::id.
+  std::optional<std::uint64_t> after_root_id;
 
   bool operator==(const ListQuery&) const = default;
 };
@@ -139,10 +141,12 @@ struct ListPage {
   // Only with ListQuery::includes_hidden: the servers that may hold further versions.
   std::vector<std::string> missing_servers;
   std::int64_t unix_seconds = 0;  // Likewise: the cluster's time, read after the ages.
-  // These two only with ListQuery::changed_since. A first page's position applies to the next list,
-  // if every page has one of that server.
+  // These three only with ListQuery::changed_since. A first page's position applies to the next
+  // list, if every page has one of that server.
   std::vector<ChangePosition> positions;
   std::map<std::string, std::uint64_t> root_numbers;  // By truck.
+  std::map<std::string, std::uint64_t> root_ids;
+  bool is_root_replaced = false;  // ListQuery::after_root_id did not match, so nothing is skipped.
 };
 
 // Errors: kNotFound if certainly absent, kDamaged if no copy of committed bytes is intact, and a

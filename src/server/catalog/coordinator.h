@@ -104,6 +104,9 @@ class Archive {
   virtual void delete_objects(Version version, bool is_sole_version,
                               Callback<std::vector<std::string>> callback) = 0;
   virtual void list_cataloged(SegmentQuery query, Callback<SegmentPage> callback) = 0;
+  // CatalogRoot::id of the root object with that number; 0 if the archive has none.
+  virtual void read_root_id(std::string truck, std::uint64_t number,
+                            Callback<std::uint64_t> callback) = 0;
   // `keys` ascend, and are of the root's truck.
   virtual void find_cataloged(storage::AgedRoot root, std::vector<upload::VersionKey> keys,
                               Callback<CatalogedVersions> callback) = 0;
@@ -189,6 +192,8 @@ class Coordinator {
   // It includes the register of every server from which a state or a reply has arrived.
   [[nodiscard]] virtual const ArchiveRegister& get_archive_register() const = 0;
   virtual void merge_archive_register(const ArchiveRegister& other) = 0;
+  // This server has no export target, although another member has one, or may have.
+  [[nodiscard]] virtual bool lacks_export_target() const = 0;
   // These two set the fields of this server's ArchiveAnnouncement.
   virtual void announce_archive_location(LocationHash location) = 0;
   virtual void announce_archive_pass(const ArchiveRegister& pass_register, PassResult result) = 0;

@@ -25,7 +25,10 @@ void Node::set_reply_sink(ingest::IngestReplySink sink) {
   components_->entry.set_reply_sink(std::move(sink));
 }
 
-void Node::set_archive(catalog::Archive* archive) { components_->context.archive = archive; }
+void Node::set_archive(catalog::Archive* archive) {
+  components_->context.archive = archive;
+  components_->context.condition.archive.has_target = archive != nullptr;
+}
 
 void Node::handle_request(ingest::IngestRequest request) {
   components_->received_requests.push_back(std::move(request));
@@ -180,6 +183,8 @@ void Node::merge_archive_register(const catalog::ArchiveRegister& other) {
   components_->archive_replica.merge_register(other);
 }
 
+bool Node::lacks_export_target() const { return components_->context.lacks_export_target; }
+
 void Node::announce_archive_location(catalog::LocationHash location) {
   components_->archive_replica.announce_location(location);
 }
@@ -259,6 +264,8 @@ NodeStatus Node::get_status(TimePoint now) const {
   if (std::string failure = components.audit.describe_failure(); !failure.empty()) {
     status.repair_failure = std::move(failure);
   }
+  if (const Expected<> result = components.context.check_export_target(); !result)
+    status.export_failure = result.error().message;
   components.health.describe_health(status);
   status.is_uninitialized = components.metadata.is_uninitialized();
   status.has_lost_data = components.restoration.has_lost_data();

@@ -85,6 +85,7 @@ class Node final : public Task, public catalog::Coordinator {
   void set_rebuilding(bool is_rebuilding) override;
   [[nodiscard]] const catalog::ArchiveRegister& get_archive_register() const override;
   void merge_archive_register(const catalog::ArchiveRegister& other) override;
+  [[nodiscard]] bool lacks_export_target() const override;
   void announce_archive_location(catalog::LocationHash location) override;
   void announce_archive_pass(const catalog::ArchiveRegister& pass_register,
                              catalog::PassResult result) override;

@@ -142,7 +142,7 @@ void Node::Components::update_condition() {
     manifest_cursors.load_cursors();
     if (!context.config.is_single) restart_exchanges();
   }
-  catch_up_state.set_history_sources(!metadata.is_uninitialized(), context.archive != nullptr);
+  catch_up_state.set_history_sources(!metadata.is_uninitialized(), context.has_cluster_archive());
   if (has_read_latest_map_ && !metadata.is_uninitialized()) catch_up_state.confirm_map();
   condition.is_map_durable |= context.placement && metadata.is_durable();
   condition.is_recovered_voter = voter.is_recovered();
@@ -275,6 +275,8 @@ void Node::Components::handle_condition(ServerId sender, const ServerCondition& 
   health.note_contact();
   if (context.condition.shares_cluster(condition)) {
     archive_replica.merge_register(condition.archive.archive_register);
+    if (condition.archive.has_target != context.has_cluster_archive())
+      archive_replica.compare_targets();
     context.condition.has_seen_retention_rules |= condition.has_seen_retention_rules;
   }
   if (context.condition.shares_map(condition)) {
@@ -337,6 +339,7 @@ void Node::Components::run_periodic_work() {
   metadata.set_unfilled_partitions(catch_up_state.get_unfilled_partitions());
   metadata.write_changes();
   archive_replica.advance_register();
+  archive_replica.compare_targets();
   archive_replica.retry_write();
   catch_up.start_due_merges();
   age_merger.request_due_page();

@@ -52,7 +52,7 @@ class StoreExporter final : public Exporter {
     context_.jobs.run_callbacks(now);
     exports_.set_paused(context_.is_export_paused());
     events_.set_paused(
-        context_.archive.is_rebuilding() ||
+        context_.archive.is_rebuilding() || context_.coordinator.lacks_export_target() ||
         (!context_.archive.is_index_complete() && context_.coordinator.may_lack_history()));
     for (Task* task : tasks_) task->process(now);
   }
@@ -128,13 +128,7 @@ class StoreExporter final : public Exporter {
 
   void write_state(catalog::Version version,
                    Callback<std::optional<storage::ManifestReference>> callback) override {
-    using Reference = std::optional<storage::ManifestReference>;
-    if (!context_.target) {
-      return context_.coordinator.commit_state(std::move(version.key), std::move(version.state),
-                                               [callback](const Expected<>& result) {
-                                                 callback(result.map([] { return Reference(); }));
-                                               });
-    }
+    HAUL_CHECK(context_.target);
     if (const Expected<> writable = context_.archive.check_writable(); !writable) {
       return post_result(callback, make_unexpected(writable.error()));
     }
@@ -181,6 +175,20 @@ class StoreExporter final : public Exporter {
                       Callback<catalog::SegmentPage> callback) override {
     if (!context_.target) return post_result(callback, make_missing_target_error("of the catalog"));
     list_segment_entries(segments_, std::move(query), report_as_unavailable(std::move(callback)));
+  }
+
+  void read_root_id(std::string truck, std::uint64_t number,
+                    Callback<std::uint64_t> callback) override {
+    if (!context_.target) return post_result(callback, make_missing_target_error("of the catalog"));
+    segments_.load_root(
+        truck, number,
+        [this, callback = report_as_unavailable(std::move(callback))](
+            const Expected<SegmentCache::Pointer<RootObject>>& root) {
+          if (root) return callback((*root)->summary.id);
+          if (is_object_lost(root.error()) && context_.archive.is_location_confirmed())
+            return callback(0);
+          callback(make_unexpected(root.error()));
+        });
   }
 
   void find_cataloged(storage::AgedRoot root, std::vector<upload::VersionKey> keys,

@@ -14,6 +14,8 @@ namespace {
 
 constexpr Duration kMarkerPollInterval = 10ms;
 constexpr const char* kHistoryIdKey = "history_id";
+constexpr const char* kOutdatedTargetMessage =
+    "its configuration file names another export target, which applies only after a restart";
 
 void describe_cluster(const cluster_runtime::ServiceStatus& cluster, admin::ServerStatus& status,
                       MetricSet& metrics) {
@@ -204,9 +206,16 @@ void Backend::send_query(const std::vector<std::string>& servers, Buffer request
 }
 
 catalog::ArchiveReport Backend::make_archive_report() const {
-  if (destinations_.target) return exporter_->make_archive_report();
-  return {.archive_register = cluster_->get_node().get_archive_register(),
-          .failure = "it has no export target"};
+  if (!destinations_.target) {
+    return {.archive_register = cluster_->get_node().get_archive_register(),
+            .failure = "it has no export target"};
+  }
+  catalog::ArchiveReport report = exporter_->make_archive_report();
+  if (is_target_outdated_) {
+    report.configured_location = 0;
+    report.failure = kOutdatedTargetMessage;
+  }
+  return report;
 }
 
 void Backend::merge_archive_register(const std::optional<catalog::ArchiveRegister>& other,
@@ -230,6 +239,10 @@ void Backend::describe(admin::ServerStatus& status, MetricSet& metrics) const {
   }
   if (!is_single_) describe_cluster(cluster, status, metrics);
   describe_retention(get_policy().get_retention_statistics(), status, metrics);
+  if (!cluster.node.export_failure.empty())
+    status.warnings.push_back("export: " + cluster.node.export_failure);
+  if (is_target_outdated_)
+    status.warnings.push_back(fmt::format("export: {}", kOutdatedTargetMessage));
   if (exporter_) describe_export(exporter_->get_statistics(), status, metrics);
 }
 

@@ -27,6 +27,8 @@ class Backend {
   [[nodiscard]] catalog::Catalog& get_catalog() const;
   [[nodiscard]] catalog::Policy& get_policy() const;
   void apply_settings(const Settings& settings, const tls::CredentialsPtr& credentials);
+  // The configuration file names another export target than the one in use.
+  void set_target_outdated(bool is_outdated) { is_target_outdated_ = is_outdated; }
   // Thread-safe.
   // True if release 0.2 has used the data directory.
   [[nodiscard]] bool is_disk_upgraded() const { return is_disk_upgraded_; }
@@ -80,6 +82,7 @@ class Backend {
   std::optional<RestoreDetector> restore_detector_;
   bool is_single_ = false;
   bool is_disk_upgraded_ = false;
+  bool is_target_outdated_ = false;
   exporter::Destinations destinations_;
   std::unique_ptr<Executor> export_executor_;
   std::unique_ptr<exporter::Exporter> exporter_;  // Null without an [export] destination.

@@ -55,15 +55,16 @@ Expected<DirectoryMarker> DirectoryMarker::load(const std::filesystem::path& sta
 }
 
 std::optional<Error> DirectoryMarker::find_mismatch(bool is_single_server) const {
-  if (recorded_.store_id == 0 || recorded_.store_id == actual_.store_id) return std::nullopt;
+  if (recorded_.store_id == 0) return std::nullopt;
+  // The mount may hide the directory from which the disk was copied, with the same store id.
   if (recorded_.mount_point != actual_.mount_point &&
       find_mount_point(recorded_.mount_point) != recorded_.mount_point) {
     return Error{
         ErrorCause::kUnavailable,
         describe_fault(fmt::format("was on {}, which is not mounted", recorded_.mount_point))};
   }
-  if (actual_.store_id == 0 || actual_.store_id == recorded_.replacement_store_id ||
-      !is_single_server)
+  if (actual_.store_id == 0 || actual_.store_id == recorded_.store_id ||
+      actual_.store_id == recorded_.replacement_store_id || !is_single_server)
     return std::nullopt;
   return Error{ErrorCause::kUnavailable,
                describe_fault("holds another store than at the last start")};

@@ -10,6 +10,7 @@
 #include "os/runtime/heap.h"
 #include "os/runtime/thread_attributes.h"
 #include "server/api/http_server.h"
+#include "server/exporter/core/location.h"
 #include "server/fleet/ingest_gate.h"
 #include "server/service/admin_service.h"
 #include "server/service/archive_routes.h"
@@ -356,6 +357,9 @@ class Service {
                         "the certificate has the name {:?}, expected {:?}", name,
                         get_identity().name);
     }
+    backend_->set_target_outdated(
+        exporter::hash_location(configuration.settings.startup.export_config) !=
+        exporter::hash_location(configuration_.settings.startup.export_config));
     if (configuration.settings.startup != configuration_.settings.startup ||
         configuration.settings.cluster != configuration_.settings.cluster) {
       configuration.settings.cluster = configuration_.settings.cluster;

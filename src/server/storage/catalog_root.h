@@ -53,13 +53,15 @@ struct CatalogRoot {
   TimeIndex times;
   // The highest ranges below highest_ordinal in which the segments have no completion; ascending.
   std::vector<CounterRange> counter_gaps;
+  // A hash of the root object, since a restored archive repeats numbers. 0 from release 0.3.0.
+  std::uint64_t id = 0;
 
   // Updates highest_ordinal and counter_gaps. No element of `completions` exceeds `highest`.
   void add_ordinals(upload::Ordinal highest, std::span<const upload::Ordinal> completions);
   [[nodiscard]] bool may_have_completion(upload::Ordinal ordinal) const;
 
   HAUL_FIELDS(number, highest_ordinal, highest_removed_ordinal, version_count, removal_age_ms,
-              times, counter_gaps)
+              times, counter_gaps, id)
   auto operator<=>(const CatalogRoot&) const = default;
 };
 

@@ -88,4 +88,18 @@ void ArchiveReplica::advance_register() {
   merge_register(catalog::advance_register(own, voters, context_.get_map_version()));
 }
 
+// An operator may end the export by removing the table from every member.
+void ArchiveReplica::compare_targets() {
+  if (context_.archive != nullptr || !context_.placement) return;
+  const auto may_have_target = [this](const ServerEntry& server) {
+    if (!server.is_in_service() || server.name == context_.config.name) return false;
+    const PeerLink* link = context_.links.find_link(compute_server_id(server.name));
+    return link != nullptr && context_.condition.shares_cluster(link->get_condition())
+               ? link->get_condition().archive.has_target
+               : context_.condition.archive.archive_register.location != 0;
+  };
+  context_.lacks_export_target =
+      std::ranges::any_of(context_.placement->get_map().servers, may_have_target);
+}
+
 }  // namespace haul::cluster

@@ -21,6 +21,9 @@ class ArchiveReplica {
   void announce_pass(const catalog::ArchiveRegister& pass_register, catalog::PassResult result);
   // Applies catalog::advance_register() to the peers' latest frames.
   void advance_register();
+  // Sets Context::lacks_export_target. Call it when a peer's announcement or the map may have
+  // changed.
+  void compare_targets();
   // Call it a few times a second.
   void retry_write();
 

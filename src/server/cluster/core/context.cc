@@ -194,9 +194,18 @@ std::optional<Error> Context::find_data_loss(const std::optional<std::string>& t
   return std::nullopt;
 }
 
+Expected<> Context::check_export_target() const {
+  if (!lacks_export_target) return {};
+  return make_error(
+      ErrorCause::kUnavailable,
+      "server {} has no export target, but another member has one or does not answer; "
+      "give all servers the same [export] table",
+      config.name);
+}
+
 const char* Context::describe_pending_check() const {
-  return archive != nullptr ? "has not read the export target since its start"
-                            : "has not received the records of former replicas";
+  return has_cluster_archive() ? "has not read the export target since its start"
+                               : "has not received the records of former replicas";
 }
 
 std::optional<Error> Context::find_suspension() const {

@@ -125,6 +125,12 @@ class Context {
                           std::uint64_t resume_offset);
   // Set while no upload, reservation or query may be answered, whatever the replicas say.
   [[nodiscard]] std::optional<Error> find_suspension() const;
+  // Even if this server has no export target.
+  [[nodiscard]] bool has_cluster_archive() const {
+    return archive != nullptr || lacks_export_target;
+  }
+  // Fails with kUnavailable while `lacks_export_target`.
+  [[nodiscard]] Expected<> check_export_target() const;
   // What a server with a pending check lacks, as the predicate of a sentence.
   [[nodiscard]] const char* describe_pending_check() const;
   // As of its latest frame.
@@ -142,6 +148,7 @@ class Context {
   ServerCondition condition;                   // This server's.
   std::shared_ptr<const Placement> placement;  // Null until a map is known.
   catalog::Archive* archive = nullptr;
+  bool lacks_export_target = false;         // As in catalog::Coordinator. See ArchiveReplica.
   std::vector<PeerMessage> local_messages;  // From this server to itself.
   // Former replicas that have offered the only copy of some version. Reads ask them last.
   std::map<PartitionIndex, std::set<ServerId>> offering_servers;

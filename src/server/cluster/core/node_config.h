@@ -92,6 +92,7 @@ struct NodeStatus {
   bool is_auditing = false;
   std::string unready_cause;  // Empty if it answers uploads and queries.
   std::string repair_failure;
+  std::string export_failure;  // See Context::check_export_target().
   NodeCounters counters;
   std::uint64_t unreachable_server_count = 0;
   std::vector<std::string> unreachable_servers;  // Only if there are two or more.

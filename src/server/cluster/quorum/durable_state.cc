@@ -79,6 +79,10 @@ void read_versions_by_key(Context& context, PageCheck check, const std::vector<V
 
 void write_durable_state(Context& context, const VersionKey& key, const UploadState& state,
                          Callback<UploadState> callback) {
+  if (const Expected<> result = context.check_export_target(); !result) {
+    return context.post_event(
+        [result, callback = std::move(callback)] { callback(make_unexpected(result.error())); });
+  }
   if (context.archive == nullptr) {
     return commit_state(context, key, state,
                         [state, callback = std::move(callback)](const Expected<>& result) {

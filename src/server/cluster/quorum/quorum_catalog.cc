@@ -174,8 +174,29 @@ void QuorumCatalog::read_data(CatalogEntry entry, std::uint64_t offset,
   });
 }
 
+void QuorumCatalog::list_after_root(catalog::ListQuery query,
+                                    const Callback<catalog::ListPage>& callback) {
+  const std::optional<std::uint64_t> expected_id = std::exchange(query.after_root_id, std::nullopt);
+  const auto list_entries = [=, this](const Expected<std::uint64_t>& id) {
+    if (!id) return callback(make_unexpected(id.error()));
+    const bool is_replaced = *id != expected_id;
+    catalog::ListQuery checked_query = query;
+    if (is_replaced) checked_query.filter.after_root_number = 0;
+    list_uploads(std::move(checked_query), [=](Expected<catalog::ListPage> page) {
+      if (page) page->is_root_replaced = is_replaced;
+      callback(std::move(page));
+    });
+  };
+  if (context_.archive == nullptr)
+    return list_entries(context_.check_export_target().map([] { return std::uint64_t{0}; }));
+  context_.archive->read_root_id(*query.truck, *query.filter.after_root_number,
+                                 context_.defer_callback(list_entries));
+}
+
 void QuorumCatalog::list_uploads(catalog::ListQuery query, Callback<catalog::ListPage> callback) {
   context_.post_event([this, query = std::move(query), callback = std::move(callback)] {
+    if (query.after_root_id && query.truck && query.filter.after_root_number)
+      return list_after_root(query, callback);
     const bool includes_hidden = query.includes_hidden;
     list_page(
         context_,
@@ -206,7 +227,9 @@ void QuorumCatalog::list_uploads(catalog::ListQuery query, Callback<catalog::Lis
             });
             result.positions = listed.positions;
             for (const auto& [truck, root] : listed.roots) {
-              if (query.changed_since) result.root_numbers[truck] = root.root.number;
+              if (!query.changed_since) break;
+              result.root_numbers[truck] = root.root.number;
+              result.root_ids[truck] = root.root.id;
             }
             return result;
           }));
@@ -232,7 +255,8 @@ void QuorumCatalog::remove_batch(std::vector<catalog::RemoveQuery> queries,
 
 void QuorumCatalog::check_locks(VersionKey key, Callback<catalog::LockReport> callback) {
   context_.post_event([this, key = std::move(key), callback = std::move(callback)] {
-    if (context_.archive == nullptr) return callback(catalog::LockReport{});
+    if (context_.archive == nullptr)
+      return callback(context_.check_export_target().map([] { return catalog::LockReport{}; }));
     list_versions(
         context_, {.truck = key.truck, .name = key.name, .upload_id = key.upload_id},
         [](const VersionKey&, const UploadState&) { return SyncGoal::kState; },

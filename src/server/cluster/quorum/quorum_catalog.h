@@ -22,6 +22,8 @@ class QuorumCatalog final : public catalog::Catalog {
   void check_locks(VersionKey key, Callback<catalog::LockReport> callback) override;
 
  private:
+  void list_after_root(catalog::ListQuery query, const Callback<catalog::ListPage>& callback);
+
   Context& context_;
   ReadBatcher<catalog::VersionQuery, Callback<catalog::CatalogEntry>> version_searches_;
 };

@@ -108,7 +108,7 @@ class CatchUp::MergeOperation final : public Operation {
       if (had_fence_ != owner_.state_.has_fence()) return start_next_pass();
       if (owner_.state_.needs_merge(peer_)) recheck_incarnations();
       owner_.state_.note_merge(peer_, std::move(source_));
-      context_.recovery.update_pending_check(owner_.state_, context_.archive != nullptr,
+      context_.recovery.update_pending_check(owner_.state_, context_.has_cluster_archive(),
                                              context_.now);
     }
     if (owner_.state_.needs_merge(peer_)) return start_timer(kRepeatDelay);

@@ -92,8 +92,9 @@ bool ClusterIdentity::may_replace_cluster(const catalog::ArchivedCluster& cluste
   if (!context_.placement) return false;
   const ClusterMap& map = context_.placement->get_map();
   const MatchConfidence confidence = compare_cluster(cluster, context_.config, map);
-  if (context_.config.is_single) return confidence == MatchConfidence::kCertain;
-  return has_origin(*metadata_.get_cluster_id(), map) && confidence != MatchConfidence::kNone;
+  return confidence == MatchConfidence::kCertain ||
+         (confidence == MatchConfidence::kPossible && !context_.config.is_single &&
+          has_origin(*metadata_.get_cluster_id(), map));
 }
 
 void ClusterIdentity::advance_search() {

@@ -176,7 +176,7 @@ bool IndexRestoration::lacks_refill() const {
 }
 
 void IndexRestoration::update_pending_check() {
-  context_.recovery.update_pending_check(catch_up_state_, context_.archive != nullptr,
+  context_.recovery.update_pending_check(catch_up_state_, context_.has_cluster_archive(),
                                          context_.now);
 }
 
@@ -201,13 +201,19 @@ void IndexRestoration::advance_restoration() {
   RecoveryState& recovery = context_.recovery;
   const std::optional<catalog::RestoreScope> scope = find_scope();
   if (!scope && !metadata_.is_uninitialized() && recovery.is_checked()) return;
-  const bool needs_pass = context_.archive != nullptr && recovery.needs_archive_check() &&
+  // Only the other replicas can read the archive for this disk.
+  if (context_.lacks_export_target && recovery.may_lack_history() &&
+      catch_up_state_.has_partition_with_unverified_history()) {
+    return;
+  }
+  const bool needs_pass = context_.has_cluster_archive() && recovery.needs_archive_check() &&
                           catch_up_state_.has_partition_without_archive_check();
   if (!scope && catch_up_state_.is_caught_up() && !catch_up_state_.get_own_partitions().empty()) {
     accept_history();
     if (!needs_pass) recovery.mark_checked();
   }
-  if ((!scope && !needs_pass) || context_.now < next_attempt_time_) return;
+  if ((!scope && !needs_pass) || context_.archive == nullptr || context_.now < next_attempt_time_)
+    return;
   next_attempt_time_ = kNever;
   const auto handle_result =
       [this, scope,

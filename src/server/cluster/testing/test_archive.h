@@ -53,6 +53,10 @@ class TestArchive final : public catalog::Archive {
                       storage::Callback<catalog::SegmentPage> callback) override {
     callback(make_error(ErrorCause::kUnavailable, "this archive has no segments"));
   }
+  void read_root_id(std::string /*truck*/, std::uint64_t /*number*/,
+                    storage::Callback<std::uint64_t> callback) override {
+    callback(0);
+  }
   void find_cataloged(storage::AgedRoot /*root*/, std::vector<upload::VersionKey> keys,
                       storage::Callback<catalog::CatalogedVersions> callback) override {
     catalog::CatalogedVersions versions(keys.size());

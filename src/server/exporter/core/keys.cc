@@ -125,9 +125,12 @@ std::string KeyLayout::get_stream_prefix() const {
 
 std::string KeyLayout::get_checkpoint_prefix() const { return get_manifest_prefix() + "t/"; }
 
+std::string KeyLayout::get_catalog_prefix() const {
+  return fmt::format(".haul/catalog/{}/", to_hex(cluster_id));
+}
+
 std::string KeyLayout::make_catalog_prefix(const std::string& truck) const {
-  return fmt::format(".haul/catalog/{}/{:.32}/", to_hex(cluster_id),
-                     to_hex(compute_sha256(to_bytes(truck))));
+  return fmt::format("{}{:.32}/", get_catalog_prefix(), to_hex(compute_sha256(to_bytes(truck))));
 }
 
 std::string KeyLayout::get_member_prefix() const {

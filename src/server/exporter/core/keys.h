@@ -30,6 +30,7 @@ struct KeyLayout {
   [[nodiscard]] std::string get_stream_prefix() const;
   // It follows the streams. An earlier release takes its objects for damaged manifests, and stops.
   [[nodiscard]] std::string get_checkpoint_prefix() const;
+  [[nodiscard]] std::string get_catalog_prefix() const;
   // Of the truck's roots and segments.
   [[nodiscard]] std::string make_catalog_prefix(const std::string& truck) const;
   [[nodiscard]] std::string get_member_prefix() const;

@@ -28,7 +28,16 @@ TimePoint ArchiveMonitor::get_next_deadline() const {
   return location_wait_start_ && archive_.is_location_current() ? TimePoint{} : timer_.time;
 }
 
+void ArchiveMonitor::record_owner_keys() {
+  if (!context_.coordinator.get_archive_register().has_owner_keys && archive_.is_writable() &&
+      archive_.get_layout().is_owner &&
+      (has_exports(context_.store) || context_.store.find_next_catalog_root(""))) {
+    context_.coordinator.merge_archive_register({.has_owner_keys = true});
+  }
+}
+
 void ArchiveMonitor::process(TimePoint now) {
+  record_owner_keys();
   if (now < get_next_deadline()) return;
   timer_.time = kNever;
   if (archive_.is_location_current()) {
@@ -98,7 +107,8 @@ void ArchiveMonitor::compare_clusters(const std::vector<catalog::ArchivedCluster
   handle_failure(
       fmt::format("the archive has cluster_id={}, but these servers have created another "
                   "id without it; if the export target is correct, empty all data directories "
-                  "to restore that cluster, or set export.cluster_id = \"{}\" to keep their "
+                  "and remove any other id from the map to restore that cluster, or set "
+                  "export.cluster_id = \"{}\" to keep their "
                   "uploads as a new one",
                   to_hex(replaced->id), to_hex(id)));
 }
@@ -120,6 +130,16 @@ void ArchiveMonitor::start_claim() {
   const catalog::ClusterId id = *context_.coordinator.get_cluster_id();
   const auto handle_layout = [this](const Expected<KeyLayout>& layout) {
     if (!layout) return handle_failure(layout.error().message);
+    // No purge would delete the recorded objects, which the other cluster may rely on. With the
+    // id, an operator has chosen to continue as a second cluster; see compare_clusters().
+    if (!layout->is_owner && context_.coordinator.get_archive_register().has_owner_keys &&
+        !is_id_configured(context_)) {
+      return handle_failure(fmt::format(
+          "{} names another cluster, but this one has exported as the archive's owner; if the "
+          "other no longer uses this location, write {} into that object, and otherwise move "
+          "the archive to a location of its own",
+          kOwnerKey, to_hex(layout->cluster_id)));
+    }
     if (!context_.config.directory) return handle_claim(*layout, /*has_mount_token=*/false);
     exchange_mount_token(context_, *layout, context_.defer_callback([this, layout](bool has_token) {
       handle_claim(*layout, has_token);

@@ -4,14 +4,28 @@
 #include <memory>
 
 #include "server/exporter/core/concurrent_steps.h"
+#include "server/exporter/core/operation.h"
 #include "server/exporter/manifest/manifest.h"
+#include "server/exporter/segment/latest_roots.h"
 
 namespace haul::exporter {
+namespace {
 
 using catalog::kTimeKeyedStream;
 using catalog::RestoreScope;
 
 constexpr std::size_t kMaxRootCommitCount = 256;
+constexpr std::size_t kMaxManifestCheckCount = 32;
+
+bool lacks_root(const Context& context, const Checkpoints& checkpoints) {
+  return std::ranges::any_of(merge_roots(checkpoints), [&](const auto& entry) {
+    const auto& [truck, root] = entry;
+    return context.coordinator.get_replica_rank(truck) &&
+           context.store.find_catalog_root(truck).value_or(storage::AgedRoot()).root < root;
+  });
+}
+
+}  // namespace
 
 IndexRebuild::IndexRebuild(Context& context) : context_(context) {
   if (!context.target) return;
@@ -96,27 +110,110 @@ void IndexRebuild::run_step() {
 }
 
 void IndexRebuild::restore_checkpoints() {
-  read_checkpoints(context_, pass_->checkpoints,
-                   context_.defer_callback([this](Expected<Checkpoints> checkpoints) {
-                     if (!checkpoints) return handle_failure(checkpoints.error());
-                     for (const auto& [key, checkpoint] : *checkpoints) {
-                       if (checkpoint) continue;
-                       return handle_failure(
-                           {ErrorCause::kDamaged,
-                            fmt::format("checkpoint {} is damaged; restore it, or delete it to "
-                                        "accept that the index may lack its trucks' history",
-                                        key)});
-                     }
-                     restore_roots(std::move(*checkpoints));
-                   }));
+  read_checkpoints(
+      context_, pass_->checkpoints,
+      context_.defer_callback([this](Expected<Checkpoints> checkpoints) {
+        if (!checkpoints) return handle_failure(checkpoints.error());
+        for (const auto& [key, checkpoint] : *checkpoints) {
+          if (checkpoint) continue;
+          return handle_failure(
+              {ErrorCause::kDamaged,
+               fmt::format("checkpoint {} is damaged; restore it, or delete it", key)});
+        }
+        check_later_manifests(std::move(*checkpoints));
+      }));
 }
 
-void IndexRebuild::restore_roots(Checkpoints checkpoints) {
+// The horizon hides the earlier manifests of their entries. See models/checkpoint.m.
+void IndexRebuild::check_later_manifests(Checkpoints checkpoints) {
+  catalog::ManifestCursors cursors = compute_horizon(checkpoints);
+  raise_cursors(cursors, pass_->end_cursors);
+  std::vector<std::string> keys;
+  for (const auto& [key, checkpoint] : checkpoints) {
+    for (const storage::ManifestReference& manifest : checkpoint->later_manifests) {
+      if (manifest.number > cursors[manifest.stream])
+        keys.push_back(make_manifest_key(context_.archive.get_layout(), manifest));
+    }
+  }
+  const auto check_manifest = [this, keys](std::size_t index, const Callback<>& callback) {
+    check_existence(
+        *context_.target, keys[index], [this, key = keys[index], callback](Expected<bool> exists) {
+          if (exists != false) return callback(get_outcome(exists));
+          callback(make_error(
+              ErrorCause::kDamaged,
+              "a checkpoint needs manifest {}, which is missing; restore it, or delete every "
+              "checkpoint below {} to read the earlier manifests instead, and then check the holds "
+              "and the retention rules",
+              key, context_.archive.get_layout().get_checkpoint_prefix()));
+        });
+  };
+  run_steps(keys.size(), kMaxManifestCheckCount, check_manifest,
+            context_.defer_callback([this, checkpoints](const Expected<>& result) {
+              result ? search_roots(checkpoints) : handle_failure(result.error());
+            }));
+}
+
+// A root that no checkpoint names would otherwise be adopted while the servers answer, after they
+// have granted its ordinals again. Its predecessor's segments may also be deleted.
+void IndexRebuild::search_roots(Checkpoints checkpoints) {
+  const bool has_horizon = !compute_horizon(checkpoints).empty();
+  // A reboot alone must not wait for a request per truck.
+  const bool is_disk_old =
+      pass_->scope == RestoreScope::kAll ||
+      (pass_->scope == RestoreScope::kRecent && lacks_root(context_, checkpoints));
+  if (pass_->stage == Stage::kLateCheckpoints || (has_horizon && !is_disk_old)) {
+    return restore_roots(std::move(checkpoints), {});
+  }
+  const auto handle_roots = [this, checkpoints, has_horizon](const Expected<LatestRoots>& found) {
+    if (!found) return handle_failure(found.error());
+    if (!has_horizon && !found->damaged_keys.empty()) {
+      return handle_failure(
+          {ErrorCause::kDamaged,
+           fmt::format("catalog object {} is damaged; restore it, or delete it to "
+                       "accept that the index may lack its truck's history",
+                       found->damaged_keys.front())});
+    }
+    if (found->roots.empty() || !checkpoints.empty() || context_.store.find_next_catalog_root(""))
+      return restore_roots(checkpoints, found->roots);
+    check_abandoned_upgrade(
+        context_.defer_callback([this, roots = found->roots](const Expected<>& result) {
+          result ? restore_roots({}, roots) : handle_failure(result.error());
+        }));
+  };
+  find_latest_roots(context_, context_.defer_callback(handle_roots));
+}
+
+// Release 0.2 starts only without checkpoints, and then reuses the ordinals of the roots' entries.
+void IndexRebuild::check_abandoned_upgrade(Callback<> callback) {
+  const KeyLayout& layout = context_.archive.get_layout();
+  const bool is_converted = has_upgrade_cursor(context_.store) &&
+                            !context_.coordinator.get_manifest_cursors().contains(kTimeKeyedStream);
+  const auto handle_page = [layout, is_converted,
+                            callback = std::move(callback)](const Expected<KeyPage>& page) {
+    if (!page) return callback(make_unexpected(page.error()));
+    const auto is_time_keyed = [&](const std::string& key) {
+      return key < layout.get_stream_prefix() && get_manifest_position(key).number > 0;
+    };
+    if (!is_converted && std::ranges::none_of(page->keys, is_time_keyed)) return callback({});
+    callback(make_error(
+        ErrorCause::kDamaged,
+        "the archive has a catalog without a checkpoint, which release 0.2 may have outdated; "
+        "restore the checkpoints below {}, or, after a rollback or if there never was one, move "
+        "the objects below {} away",
+        layout.get_checkpoint_prefix(), layout.get_catalog_prefix()));
+  };
+  context_.target->list_objects(layout.get_manifest_prefix(), "", handle_page);
+}
+
+void IndexRebuild::restore_roots(Checkpoints checkpoints,
+                                 const std::vector<TruckRoot>& latest_roots) {
   Checkpoints added = checkpoints;
   std::erase_if(added,
                 [this](const auto& entry) { return pass_->checkpoints.contains(entry.first); });
   const auto roots = std::make_shared<std::vector<TruckRoot>>();
-  for (auto& [truck, root] : merge_roots(added)) roots->push_back({truck, std::move(root)});
+  std::map<std::string, storage::CatalogRoot> merged = merge_roots(added);
+  for (const auto& [truck, root] : latest_roots) merged[truck] = std::max(merged[truck], root);
+  for (auto& [truck, root] : merged) roots->push_back({truck, std::move(root)});
   const auto restore_root = [this, roots](std::size_t index, const Callback<>& callback) {
     const auto& [truck, root] = (*roots)[index];
     context_.coordinator.restore_state(

@@ -29,9 +29,9 @@ bool restores_state(const storage::UploadState& entry, const storage::UploadStat
 // Of the manifest and of what restores_state() compares.
 std::uint64_t hash_entry(const Sha256Digest& manifest_sha256, const catalog::Version& version,
                          const storage::Attempt& removed_attempt) {
-  std::uint64_t hash =
-      absl::HashOf(manifest_sha256, version.key.tie_fields(),
-                   version.state.archived_attempt.ordinal.value, removed_attempt.ordinal.value);
+  std::uint64_t hash = absl::HashOf(manifest_sha256, version.key.tie_fields(),
+                                    version.state.archived_attempt.ordinal.value,
+                                    removed_attempt.ordinal.value, version.state.policy.revision);
   for (const storage::ExportRecord& object : version.state.exports)
     hash = absl::HashOf(hash, object.key, object.attempt.ordinal.value);
   return hash;

@@ -11,6 +11,11 @@ namespace {
 // With this many streams, each first digit of their ids has its own range.
 constexpr std::size_t kMinSplitStreamCount = 8;
 
+bool ends_with_hash(std::string_view key) {
+  constexpr std::size_t kHashLength = 2 * sizeof(Sha256Digest);
+  return key.size() - (key.find_last_not_of("0123456789abcdef") + 1) >= kHashLength;
+}
+
 // Below every key of the manifests after `cursor`, and above the others of its stream.
 std::string make_cursor_key(const KeyLayout& layout, const catalog::ManifestCursor& cursor) {
   return make_manifest_key(layout, {.number = cursor.number + 1, .stream = cursor.stream});
@@ -50,8 +55,8 @@ std::vector<std::string> ManifestListing::select_keys(const KeyPage& page,
       break;
     }
     last_key_ = std::max(last_key_, key);
-    // Some S3 tools create empty objects for directories.
-    if (key.ends_with('/')) continue;
+    // Some S3 tools create empty objects for directories, and NFS leaves files of its own.
+    if (!ends_with_hash(key)) continue;
     const catalog::ManifestCursor position = get_manifest_position(key);
     const auto cursor = cursors.find(position.stream);
     if (cursor != cursors.end() && position.number != 0 && position.number <= cursor->second) {

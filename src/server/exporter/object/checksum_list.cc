@@ -11,6 +11,10 @@ constexpr std::uint64_t kChecksumBlockSize = 4 * kMebibyte;
 constexpr std::size_t kDigestSize = sizeof(Sha256Digest);
 static_assert(kChecksumBlockSize <= storage::kMaxReadSize);
 
+std::size_t compute_digests_size(std::uint64_t object_size) {
+  return ((object_size - 1) / kChecksumBlockSize + 1) * kDigestSize;
+}
+
 class ChecksumPass final : public Operation<Buffer> {
  public:
   ChecksumPass(Context& context, upload::VersionKey key, const storage::Attempt& attempt,
@@ -77,7 +81,7 @@ class CheckedRead final : public Operation<ObjectRange> {
   void start() {
     const std::optional<std::string> list_key = find_checksum_list_key(object_.key);
     if (!list_key) return read_block(offset_, std::nullopt);
-    const std::size_t digests_size = ((object_.size - 1) / kChecksumBlockSize + 1) * kDigestSize;
+    const std::size_t digests_size = compute_digests_size(object_.size);
     context_.target->get_object(
         *list_key, 0, digests_size + kDigestSize,
         bind_success_step([this, list_key, digests_size](const ObjectRange& list) {
@@ -136,6 +140,22 @@ void compute_checksum_list(Context& context, const upload::VersionKey& key,
 void read_checked_range(Context& context, storage::ExportRecord object, std::uint64_t offset,
                         Callback<ObjectRange> callback) {
   start_operation<CheckedRead>(context, std::move(object), offset, std::move(callback));
+}
+
+void delete_checksum_list(Context& context, const std::string& object_key,
+                          const Callback<>& callback) {
+  const std::string list_key = find_checksum_list_key(object_key).value();
+  const auto report_error = [callback](const Error& error) {
+    callback(error.cause == ErrorCause::kNotFound ? Expected<>() : make_unexpected(error));
+  };
+  context.target->head_object(object_key, [=, &context](const Expected<ObjectInfo>& object) {
+    if (!object) return report_error(object.error());
+    context.target->head_object(list_key, [=, &context](const Expected<ObjectInfo>& list) {
+      if (!list) return report_error(list.error());
+      if (list->size <= compute_digests_size(object->size)) return callback({});
+      context.target->delete_object(list_key, callback);
+    });
+  });
 }
 
 }  // namespace haul::exporter

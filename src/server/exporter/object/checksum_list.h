@@ -18,4 +18,9 @@ void compute_checksum_list(Context& context, const upload::VersionKey& key,
 void read_checked_range(Context& context, storage::ExportRecord object, std::uint64_t offset,
                         Callback<ObjectRange> callback);
 
+// Deletes the list of the prefix `object_key`, unless that is missing, or the list is of format 1:
+// prefixes with equal bytes shared those. Precondition: find_checksum_list_key() finds a key.
+void delete_checksum_list(Context& context, const std::string& object_key,
+                          const Callback<>& callback);
+
 }  // namespace haul::exporter

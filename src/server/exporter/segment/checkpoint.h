@@ -26,8 +26,10 @@ struct Checkpoint {
   std::vector<std::uint32_t> partitions;  // Ascending, as are the next two.
   std::vector<catalog::ManifestCursor> cursors;
   std::vector<TruckRoot> roots;
+  // Those later manifests, without revisions or times. A copy of a running archive may lack them.
+  std::vector<storage::ManifestReference> later_manifests;
 
-  HAUL_FIELDS(number, partition_count, partitions, cursors, roots)
+  HAUL_FIELDS(number, partition_count, partitions, cursors, roots, later_manifests)
   bool operator==(const Checkpoint&) const = default;
 };
 

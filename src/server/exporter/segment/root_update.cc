@@ -42,6 +42,9 @@ void create_root(Context& context, SegmentCache& cache, RootObject root,
     return callback(make_unexpected(writable.error()));
   root.update_summary();
   root.location = context.archive.get_location();
+  // 48 bits are exact in any JSON parser.
+  root.summary.id =
+      load_big_endian<std::uint64_t>(compute_sha256(encode_tagged(root)).data()) >> 16;
   const auto read_root = [&cache, truck = root.truck, number = root.summary.number,
                           callback](const Expected<WriteResult>& result) {
     if (!result) return callback(make_unexpected(result.error()));

@@ -61,6 +61,7 @@ class ScriptedCoordinator final : public catalog::Coordinator {
     return archive.archive_register;
   }
   void merge_archive_register(const catalog::ArchiveRegister& other) override;
+  [[nodiscard]] bool lacks_export_target() const override { return false; }
   void announce_archive_location(catalog::LocationHash location) override;
   void announce_archive_pass(const catalog::ArchiveRegister& pass_register,
                              catalog::PassResult result) override;

@@ -49,6 +49,32 @@ TEST_F(ArchiveVerificationTest, OtherLocationIsOnlyReadUntilTheMove) {
   EXPECT_TRUE(get_register().is_confirmed);
 }
 
+TEST_F(ArchiveVerificationTest, MoveIsConfirmedOnlyWithTheKeptObjects) {
+  const TestFile kept = export_file(make_test_file("kept", 1000));
+  ASSERT_TRUE(remove_file(kept, /*keeps_objects=*/true));
+  auto object = bucket_.objects.extract(make_content_key(kept));
+  change_location();
+  move_archive();
+  run_for(10s);
+  EXPECT_EQ(get_register().round.state, RoundState::kFailed);
+  EXPECT_EQ(exporter_->make_archive_report().progress.defects.at(0).key, object.key());
+  bucket_.objects.insert(std::move(object));
+  start_round();
+  run_for(10s);
+  EXPECT_TRUE(get_register().is_confirmed);
+}
+
+TEST_F(ArchiveVerificationTest, AnOwnerWithExportsDoesNotUseAnotherClustersLocation) {
+  const TestFile file = export_file(make_test_file("file", 1000));
+  bucket_.replace_object(kOwnerKey, Buffer(32, '9'));
+  change_location();
+  move_archive();
+  run_for(10s);
+  EXPECT_FALSE(get_register().is_confirmed);
+  EXPECT_EQ(remove_file(file).error().cause, ErrorCause::kUnavailable);
+  EXPECT_THAT(exporter_->get_statistics().export_failure, ::testing::HasSubstr(kOwnerKey));
+}
+
 TEST_F(ArchiveVerificationTest, RunningServerStopsWhenItLearnsOfAMove) {
   const TestFile first = export_file(make_test_file("first", 1000));
   coordinator_->merge_archive_register({1, get_register().location + 1, true});

@@ -211,6 +211,53 @@ TEST_F(CatalogTest, ARootWhoseCommitFailedIsAdopted) {
   EXPECT_EQ(list_keys({}), (std::vector{first, second}));
 }
 
+TEST_F(CatalogTest, ARebuildRequiresTheManifestToWhichACheckpointHasMovedAHold) {
+  const VersionKey hold_key = storage::make_reservation_key(storage::kPolicyTruck, "hold");
+  harness_->get_store().merge_state(hold_key, {.policy = {1, 1, "hold"}}, [](const auto&) {});
+  const VersionKey file_key = store_record("file", 1);
+  run_for(20s);
+  const auto earlier_objects = bucket_.objects;
+  run_for(20s);
+  const auto erase_keys = [&](std::string_view part) {
+    std::erase_if(bucket_.objects,
+                  [&](const auto& object) { return object.first.find(part) != std::string::npos; });
+  };
+  erase_keys("/s/");
+  for (const auto& object : earlier_objects) {
+    if (object.first.find("/s/") != std::string::npos) bucket_.objects.insert(object);
+  }
+  config_.rebuild_index = true;
+  replace_disk();
+  run_for(1min);
+  EXPECT_TRUE(coordinator_->is_rebuilding);
+  EXPECT_NE(exporter_->get_statistics().export_failure.find("a checkpoint needs manifest"),
+            std::string::npos);
+
+  erase_keys("/t/");
+  run_for(5min);
+  EXPECT_FALSE(coordinator_->is_rebuilding);
+  EXPECT_EQ(harness_->find_record(hold_key).state.policy.content, "hold");
+  EXPECT_EQ(list_keys({}), std::vector{file_key});
+}
+
+TEST_F(CatalogTest, AVerificationDeletesTheListOfAForgottenPrefix) {
+  const TestFile file = make_test_file("prefix", 1000);
+  harness_->upload_prefix(file, 500);
+  run_for(5min);
+  ASSERT_EQ(count_keys("/checksums/"), 1U);
+  auto copied_objects = bucket_.objects;
+  std::erase_if(copied_objects,
+                [](const auto& object) { return object.first.starts_with(".haul/index/"); });
+  ASSERT_TRUE(remove_file(file));
+  run_for(10min);
+  ASSERT_EQ(count_keys("/checksums/"), 0U);
+  bucket_.objects.merge(copied_objects);
+  coordinator_->merge_archive_register(
+      catalog::plan_verification({{"server", exporter_->make_archive_report()}}, false).value());
+  run_for(1min);
+  EXPECT_EQ(count_keys(".partial/") + count_keys("/checksums/"), 0U);
+}
+
 TEST_F(CatalogTest, NoManifestIsDeletedUnderAMapThatMayBeOld) {
   coordinator_->is_map_current = false;
   export_file(make_test_file("clip", 1000));

@@ -109,7 +109,9 @@ void CheckpointPass::pass_index() {
            std::ranges::binary_search(pass_->partitions.merged_partitions,
                                       context_.coordinator.get_partition(truck));
   };
-  run_index_pass(parts_, {}, is_checkpoint,
+  CatalogParts parts = parts_;
+  parts.later_manifests = &pass_->later_manifests;
+  run_index_pass(parts, {}, is_checkpoint,
                  bind_step([this](const IndexPassResult& result) { collect_garbage(result); }));
 }
 
@@ -150,6 +152,7 @@ void CheckpointPass::write_own_checkpoint() {
   }
   Checkpoint checkpoint{.partition_count = pass_->partitions.partition_count,
                         .partitions = partitions};
+  checkpoint.later_manifests.assign(pass_->later_manifests.begin(), pass_->later_manifests.end());
   for (const auto& [stream, number] : pass_->cursors)
     checkpoint.cursors.push_back({stream, number});
   for (storage::AgedRoot& root : list_own_roots(context_)) {

@@ -27,6 +27,7 @@ class CheckpointPass final : public Task {
     catalog::ManifestCursors cursors;
     TimePoint cursor_time = kNever;  // The entries up to `cursors` were committed before it.
     catalog::OwnPartitions partitions;
+    std::set<storage::ManifestReference> later_manifests;
     bool deletes_manifests = false;
     std::optional<Error> failure;  // Of a step that did not end it.
   };

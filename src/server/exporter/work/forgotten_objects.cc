@@ -8,6 +8,7 @@
 #include "server/catalog/markers.h"
 #include "server/exporter/core/concurrent_steps.h"
 #include "server/exporter/core/operation.h"
+#include "server/exporter/object/checksum_list.h"
 #include "server/exporter/segment/segment_search.h"
 
 namespace haul::exporter {
@@ -89,12 +90,23 @@ class ForgottenObjectDeletion final : public Operation<> {
                          }));
   }
 
+  void delete_list(const std::string& object_key, const Callback<>& callback) {
+    if (find_checksum_list_key(object_key))
+      return delete_checksum_list(context_, object_key, callback);
+    const std::optional<std::string> list_key = find_hash_list_key(object_key, UINT64_MAX);
+    list_key ? context_.target->delete_object(*list_key, callback) : callback({});
+  }
+
   void delete_objects() {
     if (const Expected<> writable = context_.archive.check_writable(); !writable)
       return finish(writable);
     const std::size_t key_count = marked_keys_.size();
     const auto delete_object = [this](std::size_t /*index*/, const Callback<>& callback) {
-      context_.target->delete_object(marked_keys_.extract(marked_keys_.begin()).value(), callback);
+      const std::string key = std::move(marked_keys_.extract(marked_keys_.begin()).value());
+      // Only the object leads to its list, so it is deleted last.
+      delete_list(key, [this, key, callback](const Expected<>& result) {
+        result ? context_.target->delete_object(key, callback) : callback(result);
+      });
     };
     run_steps(key_count, kMaxObjectDeletionCount, delete_object,
               bind_success_step([this] { list_page(); }));

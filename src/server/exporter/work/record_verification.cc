@@ -7,6 +7,7 @@
 #include "server/exporter/core/operation.h"
 #include "server/exporter/core/version_rules.h"
 #include "server/exporter/manifest/manifest_check.h"
+#include "server/exporter/object/object_inspection.h"
 #include "server/exporter/work/object_check.h"
 #include "server/exporter/work/version_purge.h"
 
@@ -29,6 +30,16 @@ std::vector<std::string> list_deleted_keys(const KeyLayout& layout,
       keys.push_back(std::move(*list_key));
   }
   return keys;
+}
+
+// Those of `remove --keep-exported`.
+std::vector<ExportRecord> list_kept_objects(const storage::UploadState& state) {
+  std::vector<ExportRecord> objects = state.exports;
+  std::erase_if(objects, [&](const ExportRecord& object) {
+    return object.attempt > state.kept_attempt || !state.is_covered(object.attempt) ||
+           object.status != storage::ObjectStatus::kVerified;
+  });
+  return objects;
 }
 
 class RecordVerification final : public Operation<VerificationResult> {
@@ -54,11 +65,31 @@ class RecordVerification final : public Operation<VerificationResult> {
           if (record_.state == storage::UploadState()) return finish(result_);
           objects_ = list_needed_objects(record_.state);
           result_.upload_count = objects_.empty() || is_counted ? 0 : 1;
-          check_next_object();
+          // Their owner may delete them at any time, except that a move must not lose them.
+          if (!context_.archive.is_location_confirmed())
+            kept_objects_ = list_kept_objects(record_.state);
+          check_next_kept_object();
         }));
   }
 
  private:
+  void check_next_kept_object() {
+    if (kept_objects_.empty()) return check_next_object();
+    const ExportRecord object = std::move(kept_objects_.back());
+    kept_objects_.pop_back();
+    inspect_object(context_, {object.key, object.size, object.sha256, object.tag},
+                   bind_step([this, object](const Expected<Inspection>& inspection) {
+                     if (!record_outcome(get_outcome(inspection))) return;
+                     if (inspection && !inspection->block_hashes.empty())
+                       result_.read_size += object.size;
+                     if (inspection && !inspection->is_intact()) {
+                       result_.defects.push_back(
+                           {object.key, "a removal has kept it, but it " + inspection->defect});
+                     }
+                     check_next_kept_object();
+                   }));
+  }
+
   void check_next_object() {
     if (objects_.empty()) return purge_objects();
     const ExportRecord object = std::move(objects_.back());
@@ -185,8 +216,9 @@ class RecordVerification final : public Operation<VerificationResult> {
   upload::VersionKey key_;
   const std::optional<storage::UploadState> cataloged_state_;
   storage::UploadRecord record_;
-  std::vector<ExportRecord> objects_;      // Those that are not checked yet.
-  std::vector<std::string> deleted_keys_;  // Likewise.
+  std::vector<ExportRecord> objects_;       // Those that are not checked yet.
+  std::vector<ExportRecord> kept_objects_;  // Likewise.
+  std::vector<std::string> deleted_keys_;   // Likewise.
   VerificationResult result_;
 };
 

@@ -201,7 +201,15 @@ class TruckPass final : public Operation<> {
     const auto write_manifest = [this](std::size_t index, const Callback<>& callback) {
       const auto write_entry = [this, callback](catalog::Version version) {
         parts_.manifests.write_entry(
-            std::move(version), [callback](const auto& result) { callback(get_outcome(result)); });
+            std::move(version),
+            [this, callback](const Expected<storage::ManifestReference>& written) {
+              if (written && parts_.later_manifests != nullptr) {
+                parts_.later_manifests->insert({.number = written->number,
+                                                .sha256 = written->sha256,
+                                                .stream = written->stream});
+              }
+              callback(get_outcome(written));
+            });
       };
       if (index >= items_.size()) {
         UploadRecord& record = policy_records_[index - items_.size()];

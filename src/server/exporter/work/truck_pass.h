@@ -2,6 +2,7 @@
 // models/segment.m.
 #pragma once
 
+#include <set>
 #include <string>
 #include <vector>
 
@@ -14,6 +15,8 @@ struct CatalogParts {
   Context& context;
   ManifestWriter& manifests;
   SegmentCache& segments;
+  // If set, it receives Checkpoint::later_manifests.
+  std::set<storage::ManifestReference>* later_manifests = nullptr;
 };
 
 struct TruckBatch {

@@ -1,0 +1,18 @@
+// Finds the catalog's roots by a listing, for a rebuild whose checkpoints may not name them.
+#pragma once
+
+#include <vector>
+
+#include "server/exporter/segment/checkpoint.h"
+
+namespace haul::exporter {
+
+struct LatestRoots {
+  std::vector<TruckRoot> roots;
+  std::vector<std::string> damaged_keys;
+};
+
+// The latest root object of each truck. Like update_root(), a caller may commit it.
+void find_latest_roots(Context& context, Callback<LatestRoots> callback);
+
+}  // namespace haul::exporter
