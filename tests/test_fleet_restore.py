@@ -117,6 +117,18 @@ def test_refresh_outranks_a_postdated_order(testbed, monkeypatch):
     assert call_api(server, "/v1/spool", {"truck": "truck-1"})["order_version"] > version
 
 
+def test_refresh_accepts_no_listing_that_answers_a_lost_order(testbed, monkeypatch):
+    server = MonitoredServer(testbed)
+    restart_server(server, monkeypatch, "+30m")
+    start_agent(testbed, server)
+    arguments = ["list", "--truck", "truck-1", "--on-truck", "--refresh"]
+    assert server.run_admin(*arguments).returncode == 0
+    lost_version = call_api(server, "/v1/spool", {"truck": "truck-1"})["order_version"]
+    restart_without_orders([server], [server.data_directory / "listings" / b"truck-1".hex()])
+    assert server.run_admin(*arguments).returncode == 0
+    assert call_api(server, "/v1/spool", {"truck": "truck-1"})["order_version"] > lost_version
+
+
 def test_refresh_outranks_a_postdated_order_without_its_listing(testbed, monkeypatch):
     server = MonitoredServer(testbed)
     restart_server(server, monkeypatch, "+30m")

@@ -8,8 +8,8 @@
 
 **Fix.** An order's version also exceeds the `order_version` of the truck's latest listing, up to ten years ahead. A listing that is already stored therefore cannot satisfy the client.
 
-**Remaining.** A refresh [times out](refresh_times_out_after_restore.md) until the servers have a listing with the lost version. The first such listing satisfies a waiting refresh, even if it was in transit when that began.
+**Second fix (K60).** If the servers have [lost that listing too](refresh_times_out_after_restore.md), one that was in transit satisfied the refresh. A listing with a higher version than the order's now makes the client order once more. A nonce would need a new agent.
 
-**Cost.** A refresh reads the listing once more, which takes 2 s while a replica does not answer.
+**Cost.** A refresh reads the listing once more, which takes 2 s while a replica does not answer. Concurrent refreshes of one truck may take a second round.
 
-**Test.** `test_refresh_outranks_a_postdated_order` failed without the fix.
+**Test.** `test_refresh_outranks_a_postdated_order` and `test_refresh_accepts_no_listing_that_answers_a_lost_order` each failed without its fix.

@@ -34,7 +34,8 @@ constexpr Duration kListingPollInterval = 1s;
 constexpr Duration kWaitTimeout = 60s;
 
 Expected<std::string> fetch_new_listing(Client& client, const std::string& truck,
-                                        const QueryParameters& parameters) {
+                                        const QueryParameters& parameters,
+                                        bool is_repeated = false) {
   std::uint64_t order_version = 0;
   const auto read_version = [&](const Json& response) -> Expected<> {
     order_version = response.at("order_version");
@@ -49,6 +50,9 @@ Expected<std::string> fetch_new_listing(Client& client, const std::string& truck
     Expected<std::string> response = client.send_request("GET", kSpoolPath, parameters);
     if (!response && response.error().cause == ErrorCause::kNotFound) continue;
     HAUL_TRY(Client::read_json(response, read_version));
+    // It may answer an order that a restore has lost. The next order exceeds that one.
+    if (order_version > expected_version && !is_repeated)
+      return fetch_new_listing(client, truck, parameters, /*is_repeated=*/true);
     if (order_version >= expected_version) return response;
   }
   return make_error(ErrorCause::kTimeout,
