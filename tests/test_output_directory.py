@@ -9,6 +9,7 @@ import pytest
 from harness import open_route
 from harness.files import compute_sha256, write_random_file
 from harness.ingest_tier import list_uploads
+from harness.mounts import mount_exfat
 
 
 @pytest.fixture
@@ -141,3 +142,49 @@ def test_resumes_within_a_file(route, is_damaged):
     assert [compute_sha256(path) for path in read_files(directory).values()] == [sha256]
     log = (route.server.data_directory / "access.log").read_text()
     assert "bytes=50000000-" in log and log.count("bytes=0-16777215") == 1 + is_damaged
+
+
+def test_keeps_what_earlier_runs_have_written(route):
+    directory = route.testbed.make_path("output")
+
+    def download_texts(*arguments):
+        result = route.server.run_admin("get", "--truck=truck-1", "--output-dir", directory,
+                                        *arguments)
+        assert result.returncode == 0, result.stderr
+        return {name: path.read_text() for name, path in read_files(directory).items()}
+
+    for name in ("removed", "kept", "trip"):
+        save_text(route, name, f"first {name}")
+    download_texts()
+    assert route.server.run_admin("remove", "--truck=truck-1", "removed", "--upload-id", next(
+        row["upload_id"] for row in list_uploads(route.server) if row["name"] == "removed")
+    ).returncode == 0
+    for name in ("removed", "kept", "trip/clip"):
+        save_text(route, name, f"second {name}")
+    texts = download_texts()
+    assert sorted(texts.values()) == ["first kept", "first removed", "first trip", "second kept",
+                                      "second removed", "second trip/clip"]
+    assert texts["truck-1/removed"] == "second removed" and download_texts() == texts
+
+
+def test_time_range_gives_an_earlier_version_its_upload_id(route):
+    for size, unix_seconds in ((100, 1_700_000_000), (200, 1_700_100_000)):
+        save_file(route, "clip", size, unix_seconds)
+    directory = route.testbed.make_path("output")
+    assert route.server.run_admin("get", "--truck=truck-1", "--output-dir", directory,
+                                  "--until", 1_700_000_060).returncode == 0
+    [name] = read_files(directory)
+    assert name.startswith("truck-1/clip@")
+
+
+@pytest.mark.privileged
+def test_exfat_gets_each_name_that_it_refuses_or_takes_for_another(route):
+    names = ["clip.mp4", "CLIP.MP4", "é", "É", "14:02/14:02:00.mp4"]
+    for name in names:
+        save_text(route, name, name)
+    directory = route.testbed.make_path("stick")
+    mount_exfat(route.testbed, directory)
+    for _ in range(2):
+        result = route.server.run_admin("get", "--truck=truck-1", "--output-dir", directory)
+        assert result.returncode == 0, result.stderr
+        assert sorted(path.read_text() for path in read_files(directory).values()) == sorted(names)

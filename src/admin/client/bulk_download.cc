@@ -120,15 +120,39 @@ Expected<> check_truck_names(Client& client, std::set<std::string> trucks) {
       format_truck_names(trucks));
 }
 
+// A time range may omit the latest version of a name.
+Expected<std::set<std::size_t>> select_latest_versions(Client& client, const ListRequest& request,
+                                                       const std::vector<CatalogEntry>& entries) {
+  std::set<std::size_t> indexes = find_latest_versions(entries);
+  if (!request.since && !request.until) return indexes;
+  const std::vector<std::size_t> candidates(indexes.begin(), indexes.end());
+  std::mutex mutex;
+  std::optional<Error> failure;
+  ClientPool(client, kConnectionCount)
+      .run_jobs(candidates.size(), [&](Client& worker, std::size_t job_index) {
+        const upload::VersionKey& key = entries[candidates[job_index]].key;
+        std::unique_lock lock(mutex);
+        if (failure) return;
+        lock.unlock();
+        const Expected<CatalogEntry> latest = worker.find_version({{key.truck, key.name}});
+        lock.lock();
+        if (!latest || latest->key != key) indexes.erase(candidates[job_index]);
+        // A name whose latest version is lost or damaged must not stop the other downloads.
+        if (!latest && latest.error().is_temporary()) failure = latest.error();
+      });
+  if (failure) return make_unexpected(*failure);
+  return indexes;
+}
+
 class Downloader {
  public:
-  Downloader(const OutputDirectory& directory, const std::vector<CatalogEntry>& entries)
+  Downloader(OutputDirectory& directory, const std::vector<CatalogEntry>& entries)
       : directory_(directory), total_count_(entries.size()) {
     for (const CatalogEntry& entry : entries) total_bytes_ += entry.committed_offset;
   }
 
   // Thread-safe.
-  void download_entry(Client& client, const CatalogEntry& entry, const std::string& path) {
+  void download_entry(Client& client, const CatalogEntry& entry, std::string path) {
     if (consecutive_failure_count_ >= kMaxConsecutiveFailureCount) return;
     const Expected<Sha256Digest> digest = write_file(client, entry, path);
     const std::lock_guard lock(mutex_);
@@ -155,11 +179,16 @@ class Downloader {
   }
 
  private:
-  Expected<Sha256Digest> write_file(Client& client, const CatalogEntry& entry,
-                                    const std::string& path) {
+  // Sets `path` to the one that the file has.
+  Expected<Sha256Digest> write_file(Client& client, const CatalogEntry& entry, std::string& path) {
     if (!entry.is_replicated)
       return make_error(ErrorCause::kUnavailable, "only one server has its bytes now");
-    if (entry.is_complete() && directory_.has_file(path, entry.size, entry.sha256.value())) {
+    const std::string portable_path = make_portable_path(path, entry);
+    for (const std::string& earlier_path : {path, portable_path}) {
+      if (!entry.is_complete() ||
+          !directory_.has_file(earlier_path, entry.size, entry.sha256.value()))
+        continue;
+      path = earlier_path;
       add_progress(entry.size);
       return *entry.sha256;
     }
@@ -192,8 +221,13 @@ class Downloader {
       const timespec time = absl::ToTimespec(absl::FromUnixNanos(entry.modification_time_ns));
       ::futimens(file->descriptor.get(), std::array{time, time}.data());
     }
-    HAUL_TRY(directory_.publish_file(name, path));
-    return file->hash.compute_digest();
+    const Sha256Digest digest = file->hash.compute_digest();
+    Expected<> publication = directory_.publish_file(name, path, digest, !entry.is_complete());
+    if (!publication && publication.error().cause == ErrorCause::kInvalidArgument) {
+      path = portable_path;
+      publication = directory_.publish_file(name, path, digest, !entry.is_complete());
+    }
+    return publication.map([&] { return digest; });
   }
 
   void add_progress(std::uint64_t byte_count) {
@@ -215,7 +249,7 @@ class Downloader {
   // Erases the progress line.
   [[nodiscard]] std::string_view get_line_start() const { return is_terminal_ ? "\r\x1b[K" : ""; }
 
-  const OutputDirectory& directory_;
+  OutputDirectory& directory_;
   const bool is_terminal_ = ::isatty(STDERR_FILENO) == 1;
   const std::size_t total_count_;
   std::uint64_t total_bytes_ = 0;
@@ -244,8 +278,10 @@ Expected<> download_versions(Client& client, const BulkDownload& download,
   if (!selection->empty_trucks.empty())
     fmt::print(stderr, "warning: no saved file of {} matches\n",
                format_truck_names(selection->empty_trucks));
-  const std::vector<std::string> paths = assign_output_paths(entries);
-  const Expected<OutputDirectory> directory = OutputDirectory::open(download.output_directory);
+  const auto latest_indexes = select_latest_versions(client, download.selection, entries);
+  HAUL_TRY(latest_indexes);
+  const std::vector<std::string> paths = assign_output_paths(entries, *latest_indexes);
+  Expected<OutputDirectory> directory = OutputDirectory::open(download.output_directory);
   HAUL_TRY(directory);
   Downloader downloader(*directory, entries);
   const auto large_count = std::ranges::count_if(

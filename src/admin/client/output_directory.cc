@@ -2,6 +2,7 @@
 
 #include <absl/strings/str_replace.h>
 #include <absl/strings/str_split.h>
+#include <dirent.h>
 #include <fcntl.h>
 #include <sys/stat.h>
 #include <unistd.h>
@@ -66,6 +67,46 @@ std::string get_escaped_path(const std::string& line) {
   return line.substr(std::min(line.size(), kChecksumPrefixSize + (line.starts_with('\\') ? 1 : 0)));
 }
 
+void put_checksum_line(std::map<std::string, std::string>& lines, const std::string& line) {
+  lines[get_escaped_path(line)] = line;
+}
+
+std::string escape_path(const std::string& path) {
+  return get_escaped_path(format_checksum_line(path, {}));
+}
+
+// Empty unless it is a readable, regular file, with `expected_size` if that is set.
+std::optional<Sha256Digest> hash_file(const FileDescriptor& parent, const std::string& path,
+                                      std::optional<std::uint64_t> expected_size) {
+  const FileDescriptor file(
+      ::openat(parent.get(), get_base_name(path), O_RDONLY | O_NOFOLLOW | O_NONBLOCK | O_CLOEXEC));
+  const std::optional<std::uint64_t> size = read_regular_size(file);
+  Sha256State hash;
+  if (!size || expected_size.value_or(*size) != *size ||
+      !read_content(file, *size, [&](Bytes bytes) { hash.update(bytes); }))
+    return std::nullopt;
+  return hash.compute_digest();
+}
+
+// 0 if it is missing.
+mode_t read_file_type(const FileDescriptor& parent, const std::string& path) {
+  struct stat status {};
+  return ::fstatat(parent.get(), get_base_name(path), &status, AT_SYMLINK_NOFOLLOW) == 0
+             ? status.st_mode & S_IFMT
+             : 0;
+}
+
+// A lookup also finds other spellings where the file system ignores case.
+bool has_exact_name(const FileDescriptor& parent, const std::string& path) {
+  DIR* directory = ::fdopendir(::openat(parent.get(), ".", O_RDONLY | O_DIRECTORY | O_CLOEXEC));
+  if (directory == nullptr) return false;
+  const dirent* entry = ::readdir(directory);
+  while (entry != nullptr && std::string_view(entry->d_name) != get_base_name(path))
+    entry = ::readdir(directory);
+  ::closedir(directory);
+  return entry != nullptr;
+}
+
 }  // namespace
 
 Expected<OutputDirectory> OutputDirectory::open(const std::filesystem::path& path) {
@@ -79,18 +120,18 @@ Expected<OutputDirectory> OutputDirectory::open(const std::filesystem::path& pat
     return make_system_error(ErrorCause::kInvalidArgument, "cannot create {:?}",
                              (path / kPartialDirectoryName).native());
   }
-  return OutputDirectory(path, std::move(*root), std::move(partial_directory));
+  OutputDirectory directory(path, std::move(*root), std::move(partial_directory));
+  const std::filesystem::path checksum_path = path / kChecksumFileName;
+  const std::string text =
+      is_symlink(checksum_path) ? "" : read_file(checksum_path, kMaxChecksumFileSize).value_or("");
+  for (const absl::string_view line : absl::StrSplit(text, '\n', absl::SkipEmpty()))
+    put_checksum_line(directory.checksum_lines_, std::string(line));
+  return directory;
 }
 
 bool OutputDirectory::has_file(const std::string& path, std::uint64_t size,
                                const Sha256Digest& digest) const {
-  const FileDescriptor file(::openat(open_parent(root_, path, /*should_create=*/false).get(),
-                                     get_base_name(path),
-                                     O_RDONLY | O_NOFOLLOW | O_NONBLOCK | O_CLOEXEC));
-  Sha256State hash;
-  return read_regular_size(file) == size &&
-         read_content(file, size, [&](Bytes bytes) { hash.update(bytes); }) &&
-         hash.compute_digest() == digest;
+  return hash_file(open_parent(root_, path, /*should_create=*/false), path, size) == digest;
 }
 
 auto OutputDirectory::open_partial_file(const std::string& name) const -> Expected<File> {
@@ -107,33 +148,80 @@ void OutputDirectory::remove_partial_file(const std::string& name) const {
   ::unlinkat(partial_directory_.get(), name.c_str(), 0);
 }
 
-Expected<> OutputDirectory::publish_file(const std::string& name, const std::string& path) const {
-  const FileDescriptor parent = open_parent(root_, path, /*should_create=*/true);
+Expected<> OutputDirectory::displace_file(const FileDescriptor& parent, const std::string& path) {
+  const std::optional<Sha256Digest> digest = hash_file(parent, path, std::nullopt);
+  const std::string new_path = make_displaced_path(path, digest.value_or(Sha256Digest{}));
+  if (!digest ||
+      ::renameat(parent.get(), get_base_name(path), parent.get(), get_base_name(new_path)) != 0)
+    return make_system_error(ErrorCause::kFailed, "cannot rename {:?}", (path_ / path).native());
+  checksum_lines_.erase(escape_path(path));
+  put_checksum_line(checksum_lines_, format_checksum_line(new_path, *digest));
+  displaced_digests_[path] = *digest;
+  return {};
+}
+
+Expected<> OutputDirectory::displace_ancestor(const std::string& path) {
+  for (std::size_t end = path.find('/'); end != std::string::npos; end = path.find('/', end + 1)) {
+    const std::string ancestor = path.substr(0, end);
+    const FileDescriptor parent = open_parent(root_, ancestor, /*should_create=*/false);
+    if (read_file_type(parent, ancestor) == S_IFREG && has_exact_name(parent, ancestor))
+      return displace_file(parent, ancestor);
+  }
+  return {};
+}
+
+Expected<> OutputDirectory::publish_file(const std::string& name, const std::string& path,
+                                         const Sha256Digest& digest, bool is_prefix) {
+  const std::lock_guard lock(*mutex_);
+  FileDescriptor parent = open_parent(root_, path, /*should_create=*/true);
+  if (!parent.is_valid()) {
+    HAUL_TRY(displace_ancestor(path));
+    parent = open_parent(root_, path, /*should_create=*/true);
+  }
+  const mode_t type = parent.is_valid() ? read_file_type(parent, path) : 0;
+  if (type == S_IFDIR || (type != 0 && !has_exact_name(parent, path)))
+    return make_error(ErrorCause::kInvalidArgument, "{:?} is in use", (path_ / path).native());
+  const auto line = checksum_lines_.find(escape_path(path));
+  const bool is_damaged_copy =
+      line != checksum_lines_.end() && line->second == format_checksum_line(path, digest);
+  if (type == S_IFREG && !is_prefix && !is_damaged_copy) HAUL_TRY(displace_file(parent, path));
   if (parent.is_valid() &&
       ::renameat(partial_directory_.get(), name.c_str(), parent.get(), get_base_name(path)) == 0)
     return {};
-  return make_system_error(ErrorCause::kFailed, "cannot create {:?}", (path_ / path).native());
+  const bool is_refused = errno == EINVAL || errno == ENOENT || errno == EILSEQ;
+  return make_system_error(is_refused ? ErrorCause::kInvalidArgument : ErrorCause::kFailed,
+                           "cannot create {:?}", (path_ / path).native());
 }
 
-Expected<> OutputDirectory::finish(const std::map<std::string, Sha256Digest>& digests) const {
-  const std::string name(kChecksumFileName);
-  const std::string old_text =
-      is_symlink(path_ / name) ? "" : read_file(path_ / name, kMaxChecksumFileSize).value_or("");
-  std::map<std::string, std::string> lines;
-  for (const absl::string_view line : absl::StrSplit(old_text, '\n', absl::SkipEmpty()))
-    lines[get_escaped_path(std::string(line))] = std::string(line);
-  for (const auto& [path, digest] : digests) {
-    const std::string line = format_checksum_line(path, digest);
-    lines[get_escaped_path(line)] = line;
+void OutputDirectory::remove_duplicates(const std::map<std::string, Sha256Digest>& digests) {
+  for (const auto& [path, digest] : displaced_digests_) {
+    const std::string prefix = path + '@';
+    auto entry = digests.lower_bound(prefix);
+    while (entry != digests.end() && entry->first.starts_with(prefix) && entry->second != digest)
+      ++entry;
+    const std::string displaced_path = make_displaced_path(path, digest);
+    if (entry != digests.end() && entry->first.starts_with(prefix) &&
+        !digests.contains(displaced_path) &&
+        ::unlinkat(open_parent(root_, path, /*should_create=*/false).get(),
+                   get_base_name(displaced_path), 0) == 0)
+      checksum_lines_.erase(escape_path(displaced_path));
   }
+}
+
+Expected<> OutputDirectory::finish(const std::map<std::string, Sha256Digest>& digests) {
+  const std::string name(kChecksumFileName);
+  // A duplicate may go only once the other copy is durable.
+  if (!displaced_digests_.empty() && ::syncfs(root_.get()) == 0) remove_duplicates(digests);
+  for (const auto& [path, digest] : digests)
+    put_checksum_line(checksum_lines_, format_checksum_line(path, digest));
   std::string text;
-  for (const auto& [path, line] : lines) text += line + '\n';
+  for (const auto& [path, line] : checksum_lines_) text += line + '\n';
   remove_partial_file(name);
   const Expected<File> file = open_partial_file(name);
   HAUL_TRY(file);
-  if (!write_all(file->descriptor, to_bytes(text)) || ::syncfs(root_.get()) != 0)
+  if (!write_all(file->descriptor, to_bytes(text)) || ::syncfs(root_.get()) != 0 ||
+      ::renameat(partial_directory_.get(), name.c_str(), root_.get(), name.c_str()) != 0)
     return make_system_error(ErrorCause::kFailed, "cannot write {:?}", (path_ / name).native());
-  HAUL_TRY(publish_file(name, name));
   ::unlinkat(root_.get(), std::string(kPartialDirectoryName).c_str(), AT_REMOVEDIR);
   if (::fsync(root_.get()) == 0) return {};
   return make_system_error(ErrorCause::kFailed, "cannot sync {:?}", path_.native());

@@ -5,7 +5,8 @@
 #include <absl/strings/str_split.h>
 
 #include <algorithm>
-#include <set>
+
+#include "base/text.h"
 
 namespace haul::admin {
 namespace {
@@ -46,15 +47,22 @@ std::vector<std::string> make_valid_components(const std::string& name) {
 }
 
 // Repeats the extension, so that a player still recognizes the file.
-std::string add_upload_id(const std::string& base_name, const CatalogEntry& entry) {
+std::string add_identifier(const std::string& path, const std::string& identifier) {
+  const std::size_t base_index = path.rfind('/') + 1;
+  const std::string base_name = path.substr(base_index);
   const std::size_t dot_index = std::min(base_name.rfind('.'), base_name.size());
   const std::string extension = base_name.substr(dot_index);
-  return fmt::format("{}@{}{}{}", base_name.substr(0, kMaxStemSize), to_hex(entry.key.upload_id),
-                     extension.size() <= kMaxExtensionSize ? extension : "",
-                     entry.is_complete() ? "" : ".partial");
+  return fmt::format("{}@{}{}", path.substr(0, base_index + kMaxStemSize), identifier,
+                     extension.size() <= kMaxExtensionSize ? extension : "");
 }
 
-// The indexes of each name's latest complete version.
+std::string add_upload_id(const std::string& path, const CatalogEntry& entry) {
+  return add_identifier(path, to_hex(entry.key.upload_id)) +
+         (entry.is_complete() ? "" : ".partial");
+}
+
+}  // namespace
+
 std::set<std::size_t> find_latest_versions(const std::vector<CatalogEntry>& entries) {
   std::set<std::size_t> indexes;
   for (auto first = entries.begin(), end = first; first != entries.end(); first = end) {
@@ -68,9 +76,8 @@ std::set<std::size_t> find_latest_versions(const std::vector<CatalogEntry>& entr
   return indexes;
 }
 
-}  // namespace
-
-std::vector<std::string> assign_output_paths(const std::vector<CatalogEntry>& entries) {
+std::vector<std::string> assign_output_paths(const std::vector<CatalogEntry>& entries,
+                                             const std::set<std::size_t>& latest_indexes) {
   std::vector<std::string> paths;
   paths.reserve(entries.size());
   std::set<std::string> used_paths;
@@ -82,22 +89,39 @@ std::vector<std::string> assign_output_paths(const std::vector<CatalogEntry>& en
       used_paths.insert(path.substr(0, end));
   }
   std::vector<bool> is_assigned(entries.size());
-  for (const std::size_t index : find_latest_versions(entries)) {
+  for (const std::size_t index : latest_indexes) {
     const upload::VersionKey& key = entries[index].key;
     is_assigned[index] = paths[index] == make_truck_directory(key.truck) + key.name &&
                          used_paths.insert(paths[index]).second;
   }
   for (std::size_t index = 0; index < entries.size(); ++index) {
     if (is_assigned[index]) continue;
-    const std::size_t base_index = paths[index].rfind('/') + 1;
-    const std::string path = paths[index].substr(0, base_index) +
-                             add_upload_id(paths[index].substr(base_index), entries[index]);
+    const std::string path = add_upload_id(paths[index], entries[index]);
     // A truck may have named another file so.
     paths[index] = path;
     for (std::size_t number = 2; !used_paths.insert(paths[index]).second; ++number)
       paths[index] = fmt::format("{}.{}", path, number);
   }
   return paths;
+}
+
+std::string make_portable_path(const std::string& path, const CatalogEntry& entry) {
+  const bool has_upload_id = path.find(to_hex(entry.key.upload_id)) != std::string::npos;
+  std::string result = has_upload_id ? path : add_upload_id(path, entry);
+  const bool is_text = escape_unprintable(result) == result;
+  for (std::size_t index = 0; index < result.size(); ++index) {
+    const auto byte = static_cast<unsigned char>(result[index]);
+    const bool ends_component = index + 1 == result.size() || result[index + 1] == '/';
+    if (byte < ' ' || (byte >= 0x80 && !is_text) ||
+        (ends_component && (byte == '.' || byte == ' ')) ||
+        std::string_view(R"("*:<>?\|)").find(result[index]) != std::string_view::npos)
+      result[index] = '_';
+  }
+  return result;
+}
+
+std::string make_displaced_path(const std::string& path, const Sha256Digest& digest) {
+  return add_identifier(path, "sha256-" + to_hex(Bytes(digest).first(16)));
 }
 
 }  // namespace haul::admin
