@@ -1,15 +1,17 @@
 """An option with an empty value, as a shell makes from --prefix="$PREFIX"."""
 
+import pytest
+
 from harness.export_checks import write_files
 from harness.ingest_tier import IngestTier, list_uploads
 from harness.policy import remove_upload
 from harness.testbed import DEFAULT_TRUCK
-from test_expected_failures import check_promise, expect_failure
+from test_expected_failures import check_promise
 
 EXIT_USAGE = 2
 
 
-@expect_failure()
+@pytest.mark.parametrize("has_trigger", [False, True])
 def test_empty_prefix_does_not_consume_the_next_option(testbed, has_trigger):
     """H1: the hold covers every name, or the command is refused."""
     tier = IngestTier(testbed, "")

@@ -5,10 +5,12 @@ import http.client
 import http.server
 import threading
 
+import pytest
+
 from harness.etcd import Etcd
 from harness.local_cluster import LocalCluster
 from test_cluster_membership import change_map, read_states
-from test_expected_failures import check_promise, expect_failure
+from test_expected_failures import check_promise
 
 
 def start_etcd_proxy(etcd, drops_transaction_replies):
@@ -38,7 +40,7 @@ def start_etcd_proxy(etcd, drops_transaction_replies):
     return f"http://127.0.0.1:{server.server_port}"
 
 
-@expect_failure()
+@pytest.mark.parametrize("has_trigger", [False, True])
 def test_removal_succeeds_through_the_next_endpoint(testbed, has_trigger):
     """C5, L1: the first endpoint applies the transaction, and closes the connection."""
     etcd = Etcd(testbed)

@@ -85,6 +85,7 @@ def test_an_agent_receives_the_pending_request_and_certificate(testbed, sample):
     wait_until(lambda: certificate_path.read_text() != certificate, "the renewal")
 
 
+@pytest.mark.parametrize("sample", ["0.2.1"], indirect=True)
 def test_unsigned_revocations_outlive_every_disk_and_are_named_until_a_list_covers_them(testbed,
                                                                                         sample):
     tier, _ = sample

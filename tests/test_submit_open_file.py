@@ -8,13 +8,13 @@ import pytest
 
 from harness import open_route
 from harness.agents import Agent
-from test_expected_failures import check_promise, expect_failure
+from test_expected_failures import check_promise
 
 OTHER_USER_ID = 4001
 
 
 @pytest.mark.privileged
-@expect_failure()
+@pytest.mark.parametrize("has_trigger", [False, True])
 def test_submit_keeps_an_open_file_on_which_it_gets_no_lease(testbed, has_trigger):
     """D1: the source is on another file system, so its later bytes do not reach the spool."""
     agent = Agent(open_route(testbed))

@@ -9,6 +9,6 @@ warning that nothing matches yet, and `remove` then deletes the file. `erase --p
 **Cause.** CLI11 treats `--option=` as an option without a value, and `escape_argument()` (`src/cli/command.cc:95`) does not cover that
 form.
 
-**Test.** `test_empty_prefix_does_not_consume_the_next_option` in `tests/test_empty_option_values.py`, an expected failure.
+**Test.** `test_empty_prefix_does_not_consume_the_next_option` in `tests/test_empty_option_values.py`.
 
-Open.
+**Fix.** `escape_argument()` also hides that form, so `--prefix=` is an empty value.

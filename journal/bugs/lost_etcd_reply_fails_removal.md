@@ -8,6 +8,6 @@ has no server named", although it has removed that server. `add` and `drain` suc
 **Cause.** The second endpoint refuses the repeated comparison, so `erase_drained_server()` (`src/server/cluster/io/membership.cc`) plans
 the removal again, on the map that already lacks the server.
 
-**Test.** `test_removal_succeeds_through_the_next_endpoint` in `tests/test_etcd_lost_reply.py`, an expected failure.
+**Test.** `test_removal_succeeds_through_the_next_endpoint` in `tests/test_etcd_lost_reply.py`.
 
-Open.
+**Fix.** A server that is missing after the command has planned its removal counts as removed.

@@ -9,6 +9,6 @@ with 2, "open for writing".
 **Cause.** `has_writer()` (`src/truck/local/file_move.cc:38`) takes a refused lease for a closed file, whereas the agent keeps a file in
 that case. A move within one file system is safe, since the agent checks again.
 
-**Test.** `test_submit_keeps_an_open_file_on_which_it_gets_no_lease` in `tests/test_submit_open_file.py`, an expected failure.
+**Test.** `test_submit_keeps_an_open_file_on_which_it_gets_no_lease` in `tests/test_submit_open_file.py`.
 
-Open.
+**Fix.** A copy is refused if the caller may not take a lease. A file system without leases is still trusted, with the comparison of the size and date after the copy, since a refusal would end every submission from it.

@@ -90,10 +90,13 @@ struct OptionBinder {
   }
 };
 
-// CLI11 splits a positional argument such as "[a,b]" into a list, and drops "++". A final NUL,
-// which no argument can contain, hides both forms until the value is bound.
+// CLI11 splits a positional argument such as "[a,b]" into a list, drops "++", and takes the next
+// argument as the value of "--option=". A final NUL, which no argument can contain, hides these
+// forms until the value is bound.
 std::string escape_argument(std::string argument) {
-  if (argument == "++" || (argument.starts_with('[') && argument.ends_with(']'))) argument += '\0';
+  if (argument == "++" || (argument.starts_with('[') && argument.ends_with(']')) ||
+      (argument.starts_with("--") && argument.find('=') == argument.size() - 1))
+    argument += '\0';
   return argument;
 }
 

@@ -23,6 +23,7 @@ constexpr std::size_t kCopySize = 64 * kMebibyte;
 struct OpenFile {
   FileDescriptor descriptor;
   FileStat stat;
+  bool may_have_writer = false;  // The caller may not take a lease on it.
 };
 
 Expected<FileStat> read_stat(const FileDescriptor& file, const std::string& name) {
@@ -32,12 +33,12 @@ Expected<FileStat> read_stat(const FileDescriptor& file, const std::string& name
   return make_error(ErrorCause::kInvalidArgument, "{:?} is not a regular file", name);
 }
 
-// False also where no lease can tell. The default signal of a lease would end the process.
-bool has_writer(const FileDescriptor& file) {
+// Returns 0, or errno. The default signal of a lease would end the process.
+int probe_lease(const FileDescriptor& file) {
   ::fcntl(file.get(), F_SETSIG, SIGURG);
-  if (::fcntl(file.get(), F_SETLEASE, F_RDLCK) != 0) return errno == EAGAIN;
+  if (::fcntl(file.get(), F_SETLEASE, F_RDLCK) != 0) return errno;
   ::fcntl(file.get(), F_SETLEASE, F_UNLCK);
-  return false;
+  return 0;
 }
 
 Expected<OpenFile> open_source(const std::filesystem::path& path) {
@@ -47,12 +48,13 @@ Expected<OpenFile> open_source(const std::filesystem::path& path) {
   if (!file.is_valid()) return make_file_error("open", path);
   const Expected<FileStat> stat = read_stat(file, path);
   HAUL_TRY(stat);
-  if (has_writer(file))
+  const int lease_error = probe_lease(file);
+  if (lease_error == EAGAIN)
     return make_error(ErrorCause::kInvalidArgument, "{:?} is open for writing; close it first",
                       path.native());
   if (::faccessat(AT_FDCWD, path.parent_path().c_str(), W_OK, AT_EACCESS) != 0)
     return make_file_error("remove", path);
-  return OpenFile{std::move(file), *stat};
+  return OpenFile{std::move(file), *stat, lease_error == EACCES};
 }
 
 // The caller is in the agent's group, or it could not have reached the agent. If it does not own
@@ -140,6 +142,13 @@ Expected<bool> rename_into_spool(int old_directory, const std::string& old_path,
 Expected<> copy_into_spool(const OpenFile& source, const std::string& source_name,
                            const FileDescriptor& directory, const MoveTarget& target,
                            const MoveAnnouncer& announce) {
+  // After a rename, the agent looks for a writer itself.
+  if (source.may_have_writer) {
+    return make_error(ErrorCause::kInvalidArgument,
+                      "cannot tell whether {:?} is still being written; submit it as its owner, "
+                      "with CAP_LEASE, or from the spool's file system",
+                      source_name);
+  }
   const std::string staged_name(control::kStagedFileName);
   const Expected<FileDescriptor> copy = lock_staged_file(directory, staged_name);
   HAUL_TRY(copy);

@@ -83,14 +83,17 @@ Expected<ClusterMap> start_drain(MapRegistry& registry, const std::string& name,
 Expected<> erase_drained_server(MapRegistry& registry, const std::string& name, bool is_lost) {
   // A server publishes its report shortly after its start, or after a repair.
   const TimePoint deadline = runtime::read_clock() + kLeaseTimeout;
-  for (;; std::this_thread::sleep_for(kPollInterval)) {
+  for (bool was_planned = false;; std::this_thread::sleep_for(kPollInterval)) {
     bool is_refused = false;
     const Expected<ClusterMap> next =
         registry.change_map([&](const ClusterMap& map, const ServerReports& reports) {
           Expected<ClusterMap> planned = plan_removal(map, reports, name, is_lost);
           is_refused = !planned && planned.error().is_temporary();
+          was_planned |= planned.has_value();
           return planned;
         });
+    // An endpoint may have applied the change and lost its reply.
+    if (was_planned && !next && next.error().cause == ErrorCause::kNotFound) return {};
     if (!is_refused || runtime::read_clock() >= deadline) return next.map([](const ClusterMap&) {});
   }
 }
