@@ -367,6 +367,10 @@ paths:
         - {name: pattern, in: query, required: true, schema: {type: string, maxLength: 1024}}
         - $ref: "#/components/parameters/since"
         - $ref: "#/components/parameters/until"
+        - name: modified_before
+          in: query
+          schema: {type: string}
+          description: Excludes files that were written at or after this time. Agents before 0.3.1 ignore it.
       responses:
         "200":
           description: The request is durable.

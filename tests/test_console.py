@@ -207,7 +207,7 @@ def open_spool(testbed, browser, names):
         agent.add_file(name, 10, age_s=60 + 10 * index)
     agent.start()
     browser.driver.get(start_console(agent.route.server)[1] + "#truck?name=truck-1")
-    browser.wait_for_text("#spool", f"of {len(names)} files")
+    browser.wait_for_text("#spool", f"of {len(names)} file")
     return agent
 
 
@@ -490,3 +490,67 @@ def test_uses_renewed_credentials_after_a_rotation_of_the_authority(testbed):
     rotation_time = time.monotonic()
     check_workers()
     process.wait_while_running(has_current_snapshot, "a fleet snapshot after the rotation")
+
+
+def test_saved_rows_stay_in_position_under_the_pointer(testbed, browser):
+    tier = IngestTier(testbed, "")
+    tier.send_files(write_files(testbed, {"1602.mp4": 10, "1603.mp4": 10}))
+    browser.driver.get(start_console(tier.servers[0])[1] + "#truck?name=truck-1")
+    browser.wait_for_text("#saved-files", "1603.mp4")
+    link = "document.querySelector('#saved-files tr:nth-child(2) a')"
+    browser.evaluate_script(f"{link}.scrollIntoView({{block: 'center'}})")
+    box = browser.evaluate_script(f"{link}.getBoundingClientRect()")
+    position = {"x": box["x"] + box["width"] / 2, "y": box["y"] + box["height"] / 2}
+    browser.driver.execute_cdp_cmd("Input.dispatchMouseEvent", {"type": "mouseMoved", **position})
+    tier.send_files(write_files(testbed, {"1601.mp4": 10}))
+    poll_count = ("performance.getEntriesByType('resource')"
+                  ".filter(({name}) => name.includes('/v1/uploads')).length")
+    expected_count = browser.evaluate_script(poll_count) + 2
+    wait_until(lambda: browser.evaluate_script(poll_count) >= expected_count, "two polls")
+    assert browser.list_texts("#saved-files td:first-child") == ["1602.mp4", "1603.mp4"]
+    click_position(browser, 5, 5)
+    browser.wait_for_text("#saved-files", "1601.mp4")
+
+
+def test_downloads_of_two_cameras_have_different_names(testbed, browser):
+    agent = Agent(open_route(testbed))
+    for name in ("front/1603.mp4", "rear/1603.mp4"):
+        agent.add_file(name, 10)
+    agent.start()
+    agent.wait_until_empty()
+    browser.driver.get(start_console(agent.route.server)[1] + "#truck?name=truck-1")
+    browser.click_element("#saved-files tr:nth-child(2) a", "Download")
+    wait_until((browser.download_directory / "rear_1603.mp4").exists, "the download")
+
+
+@pytest.mark.parametrize("is_overwritten", [False, True])
+def test_row_reports_a_recording_that_has_gone_since_the_list(testbed, browser, is_overwritten):
+    agent = open_spool(testbed, browser, ["front/0000.mp4"])
+    browser.evaluate_script("void (performance.now = () => 0)")  # The page keeps its listing.
+    assert agent.process.stop() == 0
+    path = agent.spool / "front/0000.mp4"
+    path.write_text("a later recording") if is_overwritten else path.unlink()
+    browser.click_element("#spool button", "Request")
+    browser.wait_for_text("#spool", "requested")
+    agent.start()
+    browser.wait_for_text("#requests .badge", "no match")
+    browser.wait_for_text("#spool .row-error", "Not saved")
+    assert list_uploads(agent.route.server) == []
+
+
+def test_empty_search_names_the_time_of_its_list(testbed, browser):
+    open_spool(testbed, browser, ["cam/00", "cam/01"])
+    browser.type_text("#spool [name=search]", "2099-01-01 14:03")
+    browser.wait_for_text("#spool .empty", "The list lacks what was recorded after 20")
+
+
+def test_file_without_a_permitted_link_is_queued(testbed, browser):
+    agent = Agent(open_route(testbed), 'rule = [{pattern = "*.raw", links = "unmetered_only"}]\n')
+    agent.add_file("depot.raw", 10)
+    agent.start("--metered", "lo")
+    agent.add_file("probe", 10, age_s=0)
+    agent.wait_for_log('saved "probe"')
+    agent.route.server.run_admin("list", "--truck", "truck-1", "--on-truck", "--refresh")
+    browser.driver.get(start_console(agent.route.server)[1] + "#truck?name=truck-1")
+    browser.wait_for_text("#spool tr:has(td)", "depot.raw")
+    assert set(browser.list_texts("#spool .badge")) == {"queued"}

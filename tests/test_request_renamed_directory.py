@@ -1,14 +1,16 @@
 """A request whose files move with their directory."""
 
+import pytest
+
 from harness import open_route
 from harness.agents import Agent
 from harness.testbed import DEFAULT_TRUCK
-from test_expected_failures import check_promise, expect_failure, poll_condition
+from test_expected_failures import check_promise, poll_condition
 
 SLOW_WORKLOAD = {"upload_bytes": 0, "paths": [{"name": "modem", "rate_mbit": 4, "rtt_ms": 10}]}
 
 
-@expect_failure()
+@pytest.mark.parametrize("has_trigger", [False, True])
 def test_request_counts_a_file_once_after_the_rename_of_its_directory(testbed, has_trigger):
     """F15, L1: every matching file is saved, so the request succeeds."""
     agent = Agent(open_route(testbed, "udp", SLOW_WORKLOAD),

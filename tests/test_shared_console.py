@@ -18,12 +18,18 @@ from test_fleet_control import ON_REQUEST
 USER_HEADER = "X-Forwarded-User"
 
 
-def start_login_proxy(testbed, console_url, user):
-    """Returns its URL. It treats every browser as `user`."""
+def start_login_proxy(testbed, console_url, user, is_expired=lambda: False):
+    """Returns its URL. It treats every browser as `user`, until the login expires."""
     console = urlsplit(console_url)
 
     class Handler(http.server.BaseHTTPRequestHandler):
         def forward_request(self):
+            if is_expired():
+                self.send_response(200 if self.path == "/login.html" else 302)
+                self.send_header("Location", "/login.html")
+                self.end_headers()
+                self.wfile.write(b"<form>")
+                return
             connection = http.client.HTTPConnection(console.netloc, timeout=60)
             connection.request(self.command, console.path + self.path.removeprefix("/haul/"),
                                headers=dict(self.headers) | {USER_HEADER: user})
@@ -131,3 +137,20 @@ def test_marks_the_latest_version_and_explains_a_failed_download(browser, agent)
     browser.click_element("#saved-files tr:last-child a", "Download")
     wait_until(lambda: (browser.download_directory / "single").exists(), "the download")
     assert not browser.list_texts(".row-error")
+
+
+def test_expired_login_is_named_and_downloads_nothing(testbed, browser, agent):  # noqa: F811
+    agent.add_file("clip.webm", 10)
+    agent.start()
+    agent.wait_until_empty()
+    expiry = threading.Event()
+    url = start_login_proxy(testbed, start_console(agent.route.server)[1], "ann", expiry.is_set)
+    browser.driver.get(url + "#truck?name=truck-1")
+    browser.wait_for_text("#saved-files", "clip.webm")
+    expiry.set()
+    browser.wait_for_text("#report .notice", "Sign in again")
+    browser.click_element("#saved-files a", "Download")
+    browser.wait_for_text("#saved-files .row-error", "Sign in again")
+    browser.click_element("#saved-files button", "Play")
+    browser.wait_for_text("#player-error", "Sign in again")
+    assert not list(browser.download_directory.glob("*"))

@@ -11,4 +11,4 @@ with "1 of 2 files saved", and `--wait` exits with 1, "the truck could not save 
 **Test.** `test_request_counts_a_file_once_after_the_rename_of_its_directory` in `tests/test_request_renamed_directory.py`, an expected
 failure.
 
-Open.
+**Fix.** A request counts each inode once, and a vanished match whose inode is saved is no loss.

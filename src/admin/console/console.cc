@@ -77,6 +77,15 @@ HttpResponse make_web_file_response(const std::string& name) {
 }
 
 // A truck chooses a file's name and bytes, so the browser must never take it for a page or script.
+// Two cameras' clips may have one base name. The last directories stay, as far as a name has room.
+std::string make_download_name(std::string name) {
+  constexpr std::size_t kMaxSize = 200;
+  while (name.size() > kMaxSize && name.find('/') != std::string::npos)
+    name.erase(0, name.find('/') + 1);
+  std::ranges::replace(name, '/', '_');
+  return name;
+}
+
 void mark_as_download(HttpResponse& response, const catalog::CatalogEntry& entry) {
   // A browser ignores a name that is not UTF-8. dump_json() replaces such bytes.
   const std::string name = Json::parse(dump_json(Json(entry.key.name)));
@@ -84,9 +93,9 @@ void mark_as_download(HttpResponse& response, const catalog::CatalogEntry& entry
       {".mov", "video/quicktime"}, {".mp4", "video/mp4"}, {".webm", "video/webm"}};
   response.content_type = select_content_type(kTypes, name);
   response.headers["Content-Security-Policy"] = "sandbox; default-src 'none'";
-  response.headers["Content-Disposition"] =
-      "attachment; filename*=UTF-8''" + server::encode_component(name.substr(name.rfind('/') + 1)) +
-      (entry.is_complete() ? "" : ".partial");
+  response.headers["Content-Disposition"] = "attachment; filename*=UTF-8''" +
+                                            server::encode_component(make_download_name(name)) +
+                                            (entry.is_complete() ? "" : ".partial");
 }
 
 // The first range of an object without a hash list can outlast the client's timeout. The server

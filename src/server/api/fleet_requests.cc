@@ -54,6 +54,7 @@ Expected<RequestRecord> parse_new_request(QueryParameters parameters) {
   reader.read_required("pattern", request.pattern, parse_text);
   reader.read_optional("since", request.since_ns, parse_nanoseconds);
   reader.read_optional("until", request.until_ns, parse_nanoseconds);
+  reader.read_optional("modified_before", request.modified_before_ns, parse_nanoseconds);
   HAUL_TRY(reader.finish_reading());
   if (request.until_ns && request.since_ns >= request.until_ns) {
     return make_error(ErrorCause::kInvalidArgument, "since must be earlier than until");

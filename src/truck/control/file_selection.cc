@@ -60,6 +60,7 @@ bool FileSelection::update_file(const SpoolFileView& file, std::int64_t arrival_
   visited_hashes.insert(updated.path_hash);
   if (entry != nullptr) {
     updated.is_overwritten = is_overwritten(*entry, file, arrival_time_ns, is_fixed);
+    updated.has_saved_link = entry->has_saved_link;
     updated.may_change = entry->may_change ? file.may_change || !is_current : file.has_writer;
     files.erase(files.begin() + (entry - files.data()));
   } else if (files.size() == kMaxFileCount) {
@@ -74,14 +75,20 @@ bool FileSelection::remove_file(const SpoolFileView& file, std::int64_t arrival_
   const SelectedFile* entry = find_file(file);
   if (entry == nullptr) return true;
   const bool is_intact = !is_overwritten(*entry, file, arrival_time_ns, is_fixed);
+  const SelectedFile removed = *entry;
   files.erase(files.begin() + (entry - files.data()));
+  for (SelectedFile& other : files) {
+    other.has_saved_link |= is_intact && other.inode_hash == removed.inode_hash &&
+                            other.version_hash == removed.version_hash;
+  }
   return is_intact;
 }
 
 std::uint64_t FileSelection::count_missing_files(
     const std::set<std::uint64_t>& visited_hashes) const {
-  return std::ranges::count_if(
-      files, [&](const SelectedFile& file) { return !visited_hashes.contains(file.path_hash); });
+  return std::ranges::count_if(files, [&](const SelectedFile& file) {
+    return !file.has_saved_link && !visited_hashes.contains(file.path_hash);
+  });
 }
 
 }  // namespace haul::control

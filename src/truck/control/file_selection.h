@@ -16,8 +16,9 @@ struct SelectedFile {
   std::uint64_t version_hash = 0;  // Of the size and the modification time.
   bool may_change = false;         // Its recording may not have ended.
   bool is_overwritten = false;     // It has changed after that end.
+  bool has_saved_link = false;     // Its inode is saved under another path.
 
-  HAUL_FIELDS(path_hash, inode_hash, version_hash, may_change, is_overwritten)
+  HAUL_FIELDS(path_hash, inode_hash, version_hash, may_change, is_overwritten, has_saved_link)
   bool operator==(const SelectedFile&) const = default;
 };
 

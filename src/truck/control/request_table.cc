@@ -26,14 +26,19 @@ struct UnsavedFiles {
   std::uint64_t caught_up_count = 0;
   bool has_waiting_file = false;
   bool exceeds_selection = false;
+  std::set<std::tuple<std::uint64_t, std::int64_t, std::int64_t>> inodes;
   std::set<std::uint64_t> log_numbers;
   std::set<std::uint64_t> path_hashes;                        // See FileSelection::update_file().
   std::map<std::uint64_t, std::uint64_t> volume_file_counts;  // By volume id.
   std::multimap<std::int64_t, FileIdentity> open_files;       // By modification time.
 
   void add_file(const SpoolFileView& file, bool is_caught_up) {
-    ++file_count;
-    byte_count += file.size;
+    // After the rename of its directory, a file is known under both paths for a while.
+    if (file.log_number || file.inode == 0 ||
+        inodes.emplace(file.inode, file.birth_time_ns, file.modification_time_ns).second) {
+      ++file_count;
+      byte_count += file.size;
+    }
     if (is_caught_up) {
       ++caught_up_count;
     } else if (!file.keeps_failing) {
@@ -82,7 +87,8 @@ bool has_matching_dates(const RequestRecord& record, const SpoolFileView& file,
                          creation_time_ns > record.arrival_bound_ns.value_or(INT64_MAX));
   const std::int64_t end_ns =
       file.has_writer ? std::max(time_ns, clocks.system_time.count()) : time_ns;
-  return !is_newer && end_ns >= request.since_ns.value_or(INT64_MIN) &&
+  return !is_newer && time_ns < request.modified_before_ns.value_or(INT64_MAX) &&
+         end_ns >= request.since_ns.value_or(INT64_MIN) &&
          upload::estimate_recording_start(file.recording_start_ns, time_ns) <
              request.get_until_ns().value_or(INT64_MAX);
 }
@@ -91,7 +97,9 @@ bool has_matching_dates(const RequestRecord& record, const SpoolFileView& file,
 bool matches_request(const RequestRecord& record, const std::string& name) {
   const std::string& text = record.request.get_pattern();
   return (text == name && text.find('\\') == std::string::npos) ||
-         record.get_pattern().matches_name(name);
+         record.get_pattern().matches_name(name) ||
+         // The console anchors a name by its first byte, which earlier agents need.
+         record.get_pattern().matches_file(name, MatchUnit::kByte);
 }
 
 void record_named_file(RequestRecord& record, const SpoolFileView& file) {

@@ -91,6 +91,8 @@ struct FileRequest {
   // See widen_for_old_agents().
   std::optional<std::int64_t> exact_until_ns;
   std::optional<std::string> exact_pattern;
+  // Excludes a file that has been recorded over since a listing. Agents before 0.3.1 skip it.
+  std::optional<std::int64_t> modified_before_ns;
 
   // Agents of release 0.2 compare `until_ns` with the end of a recording, and do not expand
   // `pattern`. This widens both, and keeps the operator's values in fields that they skip. Fails
@@ -103,7 +105,7 @@ struct FileRequest {
     return exact_until_ns ? exact_until_ns : until_ns;
   }
 
-  HAUL_FIELDS(id, pattern, since_ns, until_ns, exact_until_ns, exact_pattern)
+  HAUL_FIELDS(id, pattern, since_ns, until_ns, exact_until_ns, exact_pattern, modified_before_ns)
   bool operator==(const FileRequest&) const = default;
 };
 

@@ -19,7 +19,11 @@ async function fetchResponse(url, options, timeoutSeconds, readBody) {
     throw new Error(signal.aborted ? `haul console has not answered for ${timeoutSeconds} s, so this page is outdated.`
       : "haul console is not running. Start it again, and open the URL that it prints.", {cause: "unavailable"});
   };
-  const response = await fetch(url, {...options, signal}).catch(explainFailure);
+  const response = await fetch(url, {...options, signal, redirect: "manual"}).catch(explainFailure);
+  // The API never redirects, but a login proxy does.
+  if (response.type === "opaqueredirect") {
+    throw new Error("The login has expired. Sign in again by reloading the page.", {cause: "unavailable"});
+  }
   if (response.ok) return readBody(response).catch(explainFailure);
   // A proxy's error is not JSON.
   const body = await response.json().catch(

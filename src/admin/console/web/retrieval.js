@@ -18,17 +18,21 @@ const createStateBadge = ({state}) => createBadge(formatLabel(state), STATE_TONE
 
 const hasUnsavedFile = (request) => request.saved_file_count < request.matched_file_count;
 
+const hasNoMatch = (request) => request.state === "done" && request.matched_file_count === 0;
+
 function createRequestBadge(request, blockingCause) {
   // A requested file may use any link.
   if (request.state === "uploading" && blockingCause && blockingCause !== "no_unmetered_link") {
     return createBadge(`blocked: ${formatLabel(blockingCause)}`, "warning");
   }
+  if (hasNoMatch(request)) return createBadge("no match", "warning");
   return createStateBadge(request.state === "done" && hasUnsavedFile(request) ? {state: "failed"} : request);
 }
 
-function describeEmptySearch({files, omitted_file_count: omittedCount}) {
-  if (omittedCount === 0) return files.length ? "No file matches the search." : "The spool was empty.";
-  return `None of the ${formatFileCount(files.length)} in the list matches.`;
+function describeEmptySearch({files, omitted_file_count: omittedCount, report_time: time}) {
+  const outcome = omittedCount > 0 ? `None of the ${formatFileCount(files.length)} in the list matches.`
+    : files.length ? "No file in the list matches." : "The spool was empty.";
+  return `${outcome} The list lacks what was recorded after ${formatTime(time)} UTC; ask for a new list.`;
 }
 
 function describeProgress(request) {
@@ -113,20 +117,29 @@ export function createSpoolSection(truck, handleRequest) {
     });
   }
 
-  // A request that has saved its file counts until the truck sends a list without that file.
-  function isRequested(file) {
-    const patterns = [makePatternHex(file), getNameHex(file)];
-    return patterns.flatMap((pattern) => requestsByPattern.get(pattern) || []).some((request) => isOpen(request)
-      || (request.saved_file_count > 0 && Date.parse(request.creation_time) >= Date.parse(listing.report_time)));
+  // An ended request counts until the truck sends a later list. The latest is first.
+  function listRequests(file) {
+    return [makePatternHex(file), getNameHex(file)].flatMap((pattern) => requestsByPattern.get(pattern) || []).filter(
+      (request) => isOpen(request) || Date.parse(request.creation_time) >= Date.parse(listing.report_time));
   }
 
+  // A loop recorder reuses its names. A listing has whole seconds.
+  const getModificationLimit = ({state, modification_time: time}) => (
+    state === "open" || !time ? null : new Date(Date.parse(time) + 1000).toISOString());
+
   function createRequestButton(file) {
-    if (isRequested(file)) return createBadge("requested", "good");
+    const requests = listRequests(file);
+    if (requests.some((request) => isOpen(request) || request.saved_file_count > 0)) {
+      return createBadge("requested", "good");
+    }
     const name = getNameHex(file);
+    const isGone = requests.some((request) => request.state === "done");
     return [panel.createActionButton("Request", async () => {
-      await callApi("/v1/requests", {truck, pattern: makeLiteralPattern(file, listing.files)}, "POST");
+      const pattern = makeLiteralPattern(file, listing.files);
+      await callApi("/v1/requests", {truck, pattern, modified_before: getModificationLimit(file)}, "POST");
       await handleRequest();
-    }, name), panel.createRowError(name)];
+    }, name), panel.createRowError(name) || (isGone && createElement("div.row-error.critical",
+      "Not saved: the file has changed, failed or left the truck since this list.", {role: "alert"}))];
   }
 
   function showRequests(requests) {

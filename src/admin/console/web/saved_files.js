@@ -1,7 +1,7 @@
 // A truck's saved files, with their download and playback.
 
 import {callApi, checkContent, makeUrl} from "./client.js";
-import {createBadge, createElement, createLabelBadges, createSection, createTable} from "./elements.js";
+import {createBadge, createElement, createLabelBadges, createSection, createTable, isPointerOver} from "./elements.js";
 import {formatBytes, formatRecording, formatTime} from "./format.js";
 import {createPanel, createRangeForm, createTextInput} from "./panel.js";
 import {getNameHex} from "./pattern.js";
@@ -11,6 +11,8 @@ const PAGE_SIZE = 100;
 const MAX_CALLS_PER_PAGE = 50;
 
 const getNameParameter = (upload) => (upload.name_hex ? {hex: upload.name_hex} : upload.name);
+
+const getRows = ({uploads, offset}) => uploads.slice(offset, offset + PAGE_SIZE);
 
 function makeContentUrl(upload) {
   const name = getNameParameter(upload);
@@ -82,8 +84,19 @@ export function createSavedFilesSection(truck) {
     return {filter, offset, uploads, cursor, callCount, minCallCount: 0, latestIds};
   }
 
-  function showListing(newListing) {
-    listing = newListing;
+  // A refresh must not move another file's buttons under the pointer.
+  async function loadListing() {
+    const {isRefresh} = listing;
+    const result = await extendListing();
+    if (!isRefresh || !isPointerOver(panel.element.querySelector("tbody"))) return result;
+    const rows = getRows(result);
+    const keepsRows = getRows(shownListing).every((upload, index) => rows[index]
+      && rows[index].upload_id === upload.upload_id && getNameHex(rows[index]) === getNameHex(upload));
+    return keepsRows ? result : shownListing;
+  }
+
+  function showListing(newListing, isRefresh = false) {
+    listing = {...newListing, isRefresh};
     return panel.reload();
   }
 
@@ -113,10 +126,10 @@ export function createSavedFilesSection(truck) {
     ]},
   ];
   let shownListing = null;
-  const panel = createPanel(extendListing, (result) => {
+  const panel = createPanel(loadListing, (result) => {
     if (shownListing !== result) [listing, shownListing] = [result, result];
     const {offset, uploads, cursor} = result;
-    const rows = uploads.slice(offset, offset + PAGE_SIZE);
+    const rows = getRows(result);
     // Both keep their position, and count from the last click, so that a double click turns two pages.
     const createButton = (title, step, isEnabled) => createElement("button", title, {
       value: step, disabled: !isEnabled,
@@ -132,6 +145,6 @@ export function createSavedFilesSection(truck) {
   return {
     element: createSection("saved-files", "Saved files", [], [form, panel.element]),
     reload: () => showListing(
-      startListing(listing.filter, listing.offset, Math.max(listing.callCount, listing.minCallCount))),
+      startListing(listing.filter, listing.offset, Math.max(listing.callCount, listing.minCallCount)), true),
   };
 }

@@ -56,13 +56,16 @@ bool is_gap_record(const Transfer& transfer) {
 
 // Only a size that was read after `request_time` covers the lines before a request.
 SpoolFileView make_view(const Transfer& transfer, TimePoint request_time = {}) {
-  FileStatus status = transfer.is_finished() ? FileStatus::kUploading : FileStatus::kOpen;
+  FileStatus status = !transfer.is_finished() ? FileStatus::kOpen
+                      : transfer.lacks_link() ? FileStatus::kQueued
+                                              : FileStatus::kUploading;
   const Generation* log = transfer.get_generation();
   if (log != nullptr && transfer.is_idle() &&
       transfer.get_committed_bytes() >= log->get_header().stat.size)
     status = FileStatus::kCaughtUp;
   SpoolFileView view = make_view(transfer.get_path(), transfer.get_name(), transfer.get_file(),
                                  transfer.is_backing_off() ? FileStatus::kFailed : status);
+  view.may_change = !transfer.is_finished();
   if (log == nullptr) return view;
   view.log_number = transfer.get_record_number();
   view.size = log->get_header().stat.size;
@@ -154,9 +157,8 @@ void SpoolInventory::start_writer_probes(TimePoint scan_start_time) {
 
 SpoolFileView SpoolInventory::add_writer_state(SpoolFileView view, const QueuedFile& file) const {
   view.has_writer = writer_probe_.has_writer(view.path, file.stat);
-  view.may_change = view.status != FileStatus::kUploading &&
-                    (context_.now < file.modification_time + file.settle_time ||
-                     writer_probe_.may_have_writer(view.path, file));
+  view.may_change &= context_.now < file.modification_time + file.settle_time ||
+                     writer_probe_.may_have_writer(view.path, file);
   return view;
 }
 

@@ -83,6 +83,9 @@ class Transfer {
   [[nodiscard]] bool is_saved() const { return record_number_ && get_record().is_complete; }
   // It is unsaved, and waits for a request.
   [[nodiscard]] virtual bool is_held() const;
+  [[nodiscard]] bool lacks_link() const {
+    return policy_client_ != nullptr && policy_client_->lacks_unmetered_link();
+  }
   [[nodiscard]] bool is_backing_off() const { return context_.now < retry_time_; }
   [[nodiscard]] bool is_closed() const { return monitor_.get_inspection().is_closed; }
   // No further write is expected.
