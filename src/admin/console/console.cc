@@ -219,13 +219,16 @@ class HttpConsole final : public Console {
                     const HttpRequest& request, const HttpResponder& respond) {
     const Expected<catalog::CatalogEntry> entry = client.find_version(query);
     if (!entry) return respond(admin::make_error_response(entry.error()));
-    server::respond_with_content(request, *entry,
-                                 std::bind_front(&HttpConsole::read_block, this, user),
-                                 [respond, entry = *entry](HttpResponse response) {
-                                   if (response.headers.contains("ETag"))
-                                     mark_as_download(response, entry);
-                                   respond(std::move(response));
-                                 });
+    server::respond_with_content(
+        request, *entry,
+        {[this, user](const catalog::CatalogEntry& version, std::uint64_t offset,
+                      const auto& /*is_needed*/, const server::BlockCallback& callback) {
+          read_block(user, version, offset, callback);
+        }},
+        [respond, entry = *entry](HttpResponse response) {
+          if (response.headers.contains("ETag")) mark_as_download(response, entry);
+          respond(std::move(response));
+        });
   }
 
   void read_block(const std::string& user, const catalog::CatalogEntry& entry, std::uint64_t offset,

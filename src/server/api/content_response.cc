@@ -1,5 +1,6 @@
 #include "server/api/content_response.h"
 
+#include "server/api/content_stream.h"
 #include "server/api/responses.h"
 
 namespace haul::server {
@@ -7,46 +8,6 @@ namespace {
 
 constexpr unsigned kHttpPartialContent = 206;
 constexpr unsigned kHttpRangeNotSatisfiable = 416;
-
-class ContentStream : public std::enable_shared_from_this<ContentStream> {
- public:
-  ContentStream(catalog::CatalogEntry entry, ByteRange range, BlockReader read_block)
-      : entry_(std::move(entry)), remaining_(range), read_block_(std::move(read_block)) {
-    if (entry_.sha256 && range == ByteRange{0, entry_.size}) hash_.emplace();
-    entry_.is_seal_compared |= hash_.has_value();
-  }
-
-  void read_next_block(BlockCallback callback) {
-    read_block_(entry_, remaining_.begin,
-                [self = shared_from_this(),
-                 callback = std::move(callback)](const Expected<SharedBytes>& block) {
-                  callback(block ? self->accept_block(*block) : block);
-                });
-  }
-
-  [[nodiscard]] std::uint64_t get_remaining_size() const {
-    return remaining_.end - remaining_.begin;
-  }
-
- private:
-  Expected<SharedBytes> accept_block(const SharedBytes& stored_block) {
-    SharedBytes block = stored_block.slice(0, std::min(stored_block.size(), get_remaining_size()));
-    remaining_.begin += block.size();
-    if (hash_) hash_->update(block.view);
-    if (!hash_ || get_remaining_size() > 0 || hash_->compute_digest() == entry_.sha256)
-      return block;
-    // The catalog verifies this read itself, and so records the loss of an exported object.
-    entry_.is_seal_compared = false;
-    read_block_(entry_, 0, [](const Expected<SharedBytes>&) {});
-    return make_error(ErrorCause::kDamaged, "the stored bytes have the SHA-256 {}, expected {}",
-                      to_hex(hash_->compute_digest()), to_hex(*entry_.sha256));
-  }
-
-  catalog::CatalogEntry entry_;
-  ByteRange remaining_;
-  BlockReader read_block_;
-  std::optional<Sha256State> hash_;
-};
 
 // RFC 9110 section 13.1.5: a range applies only to the representation that If-Range names.
 std::optional<ByteRange> select_range(const HttpRequest& request, const std::string& entity_tag,
@@ -63,7 +24,7 @@ std::optional<ByteRange> select_range(const HttpRequest& request, const std::str
 }  // namespace
 
 void respond_with_content(const HttpRequest& request, catalog::CatalogEntry entry,
-                          BlockReader read_block, HttpResponder respond) {
+                          BlockSource source, HttpResponder respond) {
   const std::uint64_t size = entry.committed_offset;
   const std::string upload_id = to_hex(entry.key.upload_id);
   const std::string entity_tag = fmt::format("\"{}-{}\"", upload_id, size);
@@ -87,14 +48,18 @@ void respond_with_content(const HttpRequest& request, catalog::CatalogEntry entr
   }
   if (size == 0) return respond(std::move(response));
 
-  const auto stream = std::make_shared<ContentStream>(
-      std::move(entry), range.value_or(ByteRange{0, size}), std::move(read_block));
-  stream->read_next_block([stream, response = std::move(response),
-                           respond = std::move(respond)](Expected<SharedBytes> block) mutable {
-    if (!block) return respond(admin::make_error_response(block.error()));
-    response.body = std::move(*block);
-    response.streamed_size = stream->get_remaining_size();
-    response.read_block = std::bind_front(&ContentStream::read_next_block, stream);
+  const ByteRange sent_range = range.value_or(ByteRange{0, size});
+  const auto stream =
+      std::make_shared<ContentStream>(request, std::move(entry), sent_range, std::move(source));
+  stream->take_piece([stream, sent_range, response = std::move(response),
+                      respond = std::move(respond)](Expected<SharedBytes> piece) mutable {
+    if (!piece) return respond(admin::make_error_response(piece.error()));
+    response.body = std::move(*piece);
+    response.streamed_size = sent_range.end - sent_range.begin - response.body.size();
+    response.read_block = std::bind_front(&ContentStream::take_piece, stream);
+    response.handle_tick = [stream] {
+      stream->free_stalled_blocks(std::chrono::steady_clock::now());
+    };
     respond(std::move(response));
   });
 }

@@ -6,13 +6,21 @@
 
 namespace haul::server {
 
-// Catalog::read_data(), callable from any thread. Its callback may compute for milliseconds.
-using BlockReader =
-    std::function<void(const catalog::CatalogEntry&, std::uint64_t offset, BlockCallback)>;
+// All are callable from any thread.
+struct BlockSource {
+  // Catalog::read_data(). It may fail instead once `is_needed` returns false. Its callback may
+  // compute for milliseconds.
+  std::function<void(const catalog::CatalogEntry&, std::uint64_t offset,
+                     std::function<bool()> is_needed, BlockCallback)>
+      read_block;
+  // While it returns true, a response reads nothing ahead, and frees the blocks that its client is
+  // slow to take. It reads them again later.
+  std::function<bool()> is_memory_scarce = [] { return false; };
+};
 
 // Responds once the first block is read, so that its failure has a status code. A response with
 // all bytes of a version ends before its last block if they miss the version's SHA-256.
 void respond_with_content(const HttpRequest& request, catalog::CatalogEntry entry,
-                          BlockReader read_block, HttpResponder respond);
+                          BlockSource source, HttpResponder respond);
 
 }  // namespace haul::server

@@ -1,9 +1,11 @@
 // HTTP requests and responses, apart from their transport.
 #pragma once
 
+#include <atomic>
 #include <chrono>
 #include <functional>
 #include <map>
+#include <memory>
 #include <optional>
 #include <string>
 
@@ -19,6 +21,10 @@ struct HttpRequest {
   std::string body;
   std::optional<tls::Identity> client;  // Empty on a listener without TLS.
   std::chrono::steady_clock::time_point receive_time = std::chrono::steady_clock::now();
+  std::shared_ptr<const std::atomic<bool>> is_connection_closed;  // May be null.
+
+  // No response can be sent any more. Thread-safe.
+  [[nodiscard]] bool is_abandoned() const { return is_connection_closed && *is_connection_closed; }
 };
 
 using BlockCallback = std::function<void(Expected<SharedBytes>)>;
@@ -34,6 +40,8 @@ struct HttpResponse {
   std::function<void(BlockCallback)> read_block;
   // For the access log: the status of each failed element of a batch, by its index.
   std::map<std::size_t, unsigned> failed_elements;
+  // If set, it runs on the HTTP thread a few times a second until the response ends.
+  std::function<void()> handle_tick;
 };
 
 // Call it at most once, from any thread. Dropping it closes the connection.

@@ -38,6 +38,7 @@ constexpr auto kHandshakeTimeout = 10s;
 constexpr auto kProgressTimeout = 60s;
 // A client must read this much of a response within kProgressTimeout.
 constexpr std::size_t kWriteSize = 256 * kKibibyte;
+constexpr auto kTickInterval = 250ms;
 
 // What the connections of all listeners share. Used only on the HTTP thread.
 struct Environment {
@@ -57,7 +58,10 @@ struct Environment {
 class Connection : public std::enable_shared_from_this<Connection> {
  public:
   Connection(Tcp::socket socket, Environment& environment)
-      : socket_(std::move(socket)), timer_(socket_.get_executor()), environment_(environment) {
+      : socket_(std::move(socket)),
+        timer_(socket_.get_executor()),
+        tick_timer_(socket_.get_executor()),
+        environment_(environment) {
     ErrorCode ignored;
     socket_.set_option(Tcp::no_delay(true), ignored);
   }
@@ -97,6 +101,7 @@ class Connection : public std::enable_shared_from_this<Connection> {
   void close() {
     ErrorCode ignored;
     socket_.close(ignored);
+    *is_closed_ = true;
   }
 
  private:
@@ -109,6 +114,18 @@ class Connection : public std::enable_shared_from_this<Connection> {
     timer_.expires_after(timeout);
     timer_.async_wait([weak_self = weak_from_this()](ErrorCode error) {
       if (const auto self = weak_self.lock(); self && !error) self->close();
+    });
+  }
+
+  // A plain client may shut down its sending side and still read. It holds no slot against others.
+  void schedule_tick() {
+    tick_timer_.expires_after(kTickInterval);
+    tick_timer_.async_wait([weak_self = weak_from_this()](ErrorCode error) {
+      const auto self = weak_self.lock();
+      if (!self || error || !self->is_responding_ || !self->is_open()) return;
+      if (self->tls_ && self->has_peer_closed()) return self->close();
+      if (self->response_.handle_tick) self->response_.handle_tick();
+      self->schedule_tick();
     });
   }
 
@@ -151,11 +168,13 @@ class Connection : public std::enable_shared_from_this<Connection> {
     header_ = {};
     header_.keep_alive(message.keep_alive());
     set_timeout(kProgressTimeout);
+    schedule_tick();
     const std::string target(message.target());
     HttpRequest request{.method = is_head_request_ ? "GET" : std::string(message.method_string()),
                         .path = target.substr(0, target.find('?')),
                         .body = std::move(message.body()),
-                        .client = peer_};
+                        .client = peer_,
+                        .is_connection_closed = is_closed_};
     request.query = target.substr(std::min(request.path.size() + 1, target.size()));
     for (const auto& field : message) {
       // RFC 9110 section 5.3. A repeated field thus hides no other value.
@@ -224,6 +243,8 @@ class Connection : public std::enable_shared_from_this<Connection> {
   Tcp::socket socket_;
   std::optional<asio::ssl::stream<Tcp::socket&>> tls_;
   asio::steady_timer timer_;
+  asio::steady_timer tick_timer_;
+  const std::shared_ptr<std::atomic<bool>> is_closed_ = std::make_shared<std::atomic<bool>>();
   Environment& environment_;
   std::optional<tls::Identity> peer_;
   boost::beast::flat_buffer buffer_;

@@ -13,8 +13,9 @@ namespace haul::server {
 using HttpHandler = std::function<void(HttpRequest, HttpResponder)>;
 
 // A request has at most 64 KiB of headers and 64 KiB of body. A connection is closed after 10 s
-// without a handshake or 60 s without progress. Each listener serves 256 connections; a further one
-// replaces the oldest that is unauthenticated, or else the oldest that is idle.
+// without a handshake or 60 s without progress, and one with TLS as soon as its client has closed
+// it. Each listener serves 256 connections; a further one replaces the oldest that is
+// unauthenticated, or else the oldest that is idle.
 class HttpServer {
  public:
   HttpServer(tls::CredentialsPtr credentials, HttpHandler handler);

@@ -217,6 +217,7 @@ void Node::Components::process_inputs(TimePoint now) {
     update_condition();
     context.run_timers();
     repairs.start_due_repairs();
+    reads.start_waiting_reads();
     entry.send_changes();
     writers.send_statuses();
   } while (!context.local_messages.empty());
@@ -305,7 +306,7 @@ void Node::Components::handle_message(ServerId sender, PeerMessage& message) {
     replica.handle_request(context.identify_requester(sender, id), *list,
                            metadata.resolve_cursor(list->cursor));
   } else if (const auto* read = std::get_if<ReadRequest>(&body)) {
-    replica.handle_request(context.identify_requester(sender, id), *read);
+    reads.handle_request(context.identify_requester(sender, id), *read);
   } else if (auto* deletion = std::get_if<DeleteRequest>(&body)) {
     handle_delete_request(context, context.identify_requester(sender, id), std::move(*deletion));
   } else if (const auto* grant = std::get_if<GrantRequest>(&body)) {

@@ -17,6 +17,7 @@
 #include "server/cluster/recovery/index_restoration.h"
 #include "server/cluster/replica/audit.h"
 #include "server/cluster/replica/grant_service.h"
+#include "server/cluster/replica/read_service.h"
 #include "server/cluster/replica/replica_service.h"
 #include "server/cluster/replica/replica_writers.h"
 #include "server/cluster/replica/voter.h"
@@ -63,6 +64,7 @@ struct Node::Components {
   EntryService entry{context};
   QuorumCatalog catalog{context};
   VersionReader version_reader{context};
+  ReadService reads{context};
   IntentTakeover takeover{context, catch_up_state};
   RetentionScan retention{context, catch_up_state};
   QuorumPolicy policy{context, retention};

@@ -90,6 +90,93 @@ TEST(NodeTest, BlockedReplicaCostsNoLatencyAndBoundedMemory) {
   EXPECT_TRUE(cluster.find_record(2, file).copy.is_verified());
 }
 
+TEST(NodeTest, BlockedReplicaRefusesChangesBeyondItsMemoryAndRepairsThemLater) {
+  constexpr std::size_t kMaxPendingCount = 64;
+  TestCluster cluster({.node = {.max_replica_buffered_bytes = kMaxPendingCount * 4 * kKibibyte}});
+  std::set<OperationId> refused_writes;
+  std::set<OperationId> refused_merges;
+  cluster.set_filter([&](std::size_t from, std::size_t, const PeerMessage& message) {
+    const auto* status = std::get_if<WriteStatus>(&message.body);
+    const auto* reply = std::get_if<SyncReply>(&message.body);
+    if (from == 2 && status != nullptr && status->refusal)
+      refused_writes.insert(message.operation_id);
+    if (from == 2 && reply != nullptr && reply->failure)
+      refused_merges.insert(message.operation_id);
+    return true;
+  });
+  cluster.get_disk(2).get_conditions().is_blocked = true;
+  std::vector<TestFile> files;
+  for (std::size_t index = 0; index < 5 * kMaxPendingCount; ++index) {
+    files.push_back(make_test_file(std::to_string(index), 10));
+    ASSERT_TRUE(cluster.upload_file(0, files.back()).is_completed);
+  }
+  for (const TestFile& file : files) {
+    ASSERT_TRUE(cluster.wait_for_result<void>([&](auto done) {
+      cluster.get_node(0).commit_state(file.key, {.archived_attempt = file.attempt}, done);
+    }));
+  }
+  cluster.run_for(1s);
+  EXPECT_GE(refused_writes.size(), files.size() - kMaxPendingCount);
+  EXPECT_GE(refused_merges.size(), files.size() - kMaxPendingCount);
+
+  cluster.get_disk(2).get_conditions().is_blocked = false;
+  cluster.run_for(30s);
+  for (const TestFile& file : files) {
+    const storage::UploadRecord record = cluster.find_record(2, file);
+    EXPECT_TRUE(record.copy.is_verified());
+    EXPECT_EQ(record.state.archived_attempt, file.attempt);
+  }
+}
+
+TEST(NodeTest, AReplicaReadsForAPeerWithinAWindowAndIgnoresDuplicates) {
+  TestCluster cluster({.server_count = 4});
+  const TestFile file = make_test_file("file", storage::kMaxReadSize);
+  const std::vector<std::size_t> replicas = cluster.get_replicas("truck");
+  const std::size_t entry = 0 + 1 + 2 + 3 - replicas[0] - replicas[1] - replicas[2];
+  ASSERT_TRUE(cluster.upload_file(replicas[0], file).is_completed);
+  cluster.run_for(1s);
+  const catalog::CatalogEntry version =
+      cluster
+          .wait_for_result<catalog::CatalogEntry>([&](auto done) {
+            cluster.get_node(entry).get_catalog().find_version({{"truck", "file"}}, done);
+          })
+          .value();
+  // The filter keeps the replies, as the queue of a slow connection does.
+  std::vector<SharedBytes> queued_replies;
+  std::size_t reply_count = 0;
+  const auto queue_reply = [&](std::size_t, std::size_t, const PeerMessage& message) {
+    const auto* reply = std::get_if<ReadReply>(&message.body);
+    if (reply != nullptr) queued_replies.push_back(reply->data);
+    reply_count += reply != nullptr ? 1 : 0;
+    return true;
+  };
+  cluster.set_filter(queue_reply);
+  constexpr std::size_t kReadCount = 40;
+  std::size_t answered_count = 0;
+  for (std::size_t index = 0; index < kReadCount; ++index) {
+    cluster.get_node(entry).get_catalog().read_data(
+        version, 0, [&](const Expected<SharedBytes>& data) { answered_count += data ? 1 : 0; });
+  }
+  cluster.run_for(100ms);
+  EXPECT_EQ(queued_replies.size(), 2 * 8U);
+  // Each loss of frames makes the entry server repeat its requests.
+  for (int round = 0; round < 3; ++round) {
+    cluster.isolate_servers({entry});
+    cluster.get_node(entry).get_catalog().find_version({{"truck", "file"}}, [](const auto&) {});
+    cluster.run_for(10ms);
+    cluster.set_filter(queue_reply);
+    cluster.get_node(entry).get_catalog().list_uploads({}, [](const auto&) {});
+    cluster.run_for(100ms);
+  }
+  EXPECT_GT(cluster.get_node(entry).get_status().counters.link_reset_count, 0U);
+  EXPECT_TRUE(cluster.run_until([&] {
+    queued_replies.clear();
+    return answered_count == kReadCount;
+  }));
+  cluster.run_for(1s);
+  EXPECT_EQ(reply_count, kReadCount);
+}
+
 TEST(NodeTest, LaggingReplicaTakesOverWhenAnotherDies) {
   TestCluster cluster;
   const TestFile file = make_test_file("file", 3'000'000);

@@ -17,6 +17,10 @@ constexpr unsigned kHttpGone = 410;
 constexpr unsigned kHttpUnavailable = 503;
 // A client waits 15 s for a response. A change that began later could undo what it has done since.
 constexpr Duration kMaxChangeDelay = 5s;
+// The replicas' records of one version, their merged state, and its JSON text.
+constexpr std::uint64_t kListedVersionMemory = 8 * kKibibyte;
+// The state of a read, also if its connection is closed.
+constexpr std::uint64_t kMinBlockMemory = 256 * kKibibyte;
 // The commands of release 0.1 report every status 404 as an absent upload.
 constexpr std::array<std::string_view, 4> kRemovedPaths{"/v1/find", "/v1/read", "/v1/list",
                                                         "/v1/remove"};
@@ -57,12 +61,13 @@ void log_removal(const HttpRequest& request, const catalog::RemoveQuery& query) 
 
 AdminService::AdminService(catalog::Catalog& catalog, const FleetView& fleet,
                            CallbackPoster post_callback, Authorizer authorize,
-                           std::filesystem::path access_log_path)
+                           std::filesystem::path access_log_path, std::uint64_t response_memory)
     : catalog_(catalog),
       fleet_(fleet),
       post_callback_(std::move(post_callback)),
       authorize_(std::move(authorize)),
-      access_log_(std::move(access_log_path)) {
+      access_log_(std::move(access_log_path)),
+      memory_(response_memory) {
   routes_ = {
       {"GET", "/healthz", std::bind_front(&AdminService::check_health, this), false},
       {"GET", "/readyz", std::bind_front(&AdminService::check_readiness, this), false},
@@ -189,8 +194,20 @@ Expected<> AdminService::list_trucks(const Exchange& exchange) {
 Expected<> AdminService::list_uploads(const Exchange& exchange) {
   const auto request = admin::parse_list_request(exchange.parameters);
   HAUL_TRY(request);
-  prefetcher_.list_uploads(runtime::read_clock(), request->query, request->page_id,
-                           make_json_responder<admin::UploadPage>(exchange.respond));
+  // One truck's segments may be slow to read.
+  request_lease(
+      "pages of " + request->query.truck.value_or(""), request->query.limit * kListedVersionMemory,
+      [this, exchange, request = *request](const ResponseLease& lease) {
+        if (exchange.request.is_abandoned()) return;
+        // The prefetcher may keep the callback after its call.
+        auto respond = [respond = exchange.respond,
+                        held = std::make_shared<ResponseLease>(lease)](HttpResponse response) {
+          response.body = attach_lease(std::move(response.body), std::move(*held));
+          respond(std::move(response));
+        };
+        prefetcher_.list_uploads(runtime::read_clock(), request.query, request.page_id,
+                                 make_json_responder<admin::UploadPage>(std::move(respond)));
+      });
   return {};
 }
 
@@ -209,18 +226,43 @@ Expected<> AdminService::get_content(const Exchange& exchange) {
         if (!entry) return exchange.respond(admin::make_error_response(entry.error()));
         entry->is_seal_compared = request->is_seal_compared;
         respond_with_content(exchange.request, std::move(*entry),
-                             std::bind_front(&AdminService::read_block, this), exchange.respond);
+                             {std::bind_front(&AdminService::read_block, this),
+                              std::bind_front(&ResponseMemory::has_waiting_request, &memory_)},
+                             exchange.respond);
       });
   return {};
 }
 
+// A read that waits for the archive keeps its lease, so such reads must leave room for the others.
+// A block may begin before `offset`.
 void AdminService::read_block(const catalog::CatalogEntry& entry, std::uint64_t offset,
-                              BlockCallback callback) {
-  post_callback_([this, entry, offset, callback = std::move(callback)] {
-    catalog_.read_data(entry, offset, [this, callback](Expected<SharedBytes> block) {
-      worker_pool_.submit([callback, block = std::move(block)] { callback(block); });
-    });
-  });
+                              std::function<bool()> is_needed, BlockCallback callback) {
+  request_lease(
+      entry.export_key.empty() ? "disks" : "archive",
+      std::clamp<std::uint64_t>(entry.committed_offset, kMinBlockMemory, storage::kMaxReadSize),
+      [this, entry, offset, is_needed = std::move(is_needed),
+       callback = std::move(callback)](const ResponseLease& lease) {
+        if (!is_needed())
+          return callback(make_error(ErrorCause::kCancelled, "the client has left"));
+        catalog_.read_data(entry, offset,
+                           [this, callback, held = std::make_shared<ResponseLease>(lease)](
+                               Expected<SharedBytes> block) {
+                             ResponseLease block_lease = std::move(*held);
+                             if (block)
+                               *block = attach_lease(std::move(*block), std::move(block_lease));
+                             worker_pool_.submit([callback, block = std::move(block)]() mutable {
+                               callback(std::move(block));
+                             });
+                           });
+      });
+}
+
+void AdminService::request_lease(const std::string& group, std::uint64_t byte_count,
+                                 std::function<void(const ResponseLease&)> handler) {
+  memory_.request_lease(group, byte_count,
+                        [this, handler = std::move(handler)](ResponseLease lease) mutable {
+                          post_callback_(std::bind_front(std::move(handler), std::move(lease)));
+                        });
 }
 
 Expected<> AdminService::check_locks(const Exchange& exchange) {

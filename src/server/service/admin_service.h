@@ -7,6 +7,7 @@
 #include "server/service/access_log.h"
 #include "server/service/fleet_view.h"
 #include "server/service/page_prefetcher.h"
+#include "server/service/response_memory.h"
 
 namespace haul::server {
 
@@ -36,7 +37,8 @@ class AdminService {
 
   // `catalog` and `fleet` must outlive the service.
   AdminService(catalog::Catalog& catalog, const FleetView& fleet, CallbackPoster post_callback,
-               Authorizer authorize, std::filesystem::path access_log_path);
+               Authorizer authorize, std::filesystem::path access_log_path,
+               std::uint64_t response_memory);
 
   // Only before the first request.
   void add_route(Route route) { routes_.push_back(std::move(route)); }
@@ -70,7 +72,11 @@ class AdminService {
   Expected<> remove_upload(const Exchange& exchange);
   Expected<> remove_batch(const Exchange& exchange);
 
-  void read_block(const catalog::CatalogEntry& entry, std::uint64_t offset, BlockCallback callback);
+  void read_block(const catalog::CatalogEntry& entry, std::uint64_t offset,
+                  std::function<bool()> is_needed, BlockCallback callback);
+  // Runs `handler` on the catalog's thread.
+  void request_lease(const std::string& group, std::uint64_t byte_count,
+                     std::function<void(const ResponseLease&)> handler);
 
   catalog::Catalog& catalog_;
   PagePrefetcher prefetcher_{catalog_};
@@ -79,6 +85,7 @@ class AdminService {
   Authorizer authorize_;
   std::vector<Route> routes_;
   AccessLog access_log_;  // The workers' responders use it.
+  ResponseMemory memory_;
   runtime::WorkerPool worker_pool_{2, "haul-admin"};
 };
 

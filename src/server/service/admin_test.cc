@@ -65,6 +65,8 @@ class MemoryCatalog final : public catalog::Catalog {
 
 class AdminTest : public testing::Test {
  protected:
+  static constexpr std::uint64_t kResponseMemory = 24 * kMebibyte;
+
   AdminTest() {
     std::signal(SIGPIPE, SIG_IGN);
     catalog_.content.resize(3500);
@@ -113,9 +115,12 @@ class AdminTest : public testing::Test {
   HttpServer http_{tls::create_test_credentials(tls::Role::kServer, "server"),
                    std::bind_front(&AdminService::handle_request, &service_)};
   AdminService service_{
-      catalog_, fleet_, [](runtime::Callback callback) { callback(); },
+      catalog_,
+      fleet_,
+      [](runtime::Callback callback) { callback(); },
       [](const tls::Identity&, const fleet::ResultCallback& callback) { callback({}); },
-      testing::TempDir() + "haul_admin_test_access.log"};
+      testing::TempDir() + "haul_admin_test_access.log",
+      kResponseMemory};
   std::string output_;
   admin::OutputWriter write_ = [this](std::string_view text) {
     output_ += text;

@@ -140,7 +140,7 @@ class Service {
         [this](const tls::Identity& client, fleet::ResultCallback callback) {
           fleet_->get_access().authorize_holder(loop_.get_time(), client, std::move(callback));
         },
-        settings.startup.data_directory / "access.log");
+        settings.startup.data_directory / "access.log", settings.startup.get_response_memory());
     add_policy_routes(*admin_, backend_->get_policy());
     add_archive_routes(*admin_, *backend_, configuration_.credentials->get_identity().name);
     fleet_routes_.emplace(*admin_, fleet_->get_orders(), fleet_->get_groups(),

@@ -75,7 +75,8 @@ void apply_memory_limit(Settings& settings) {
       std::min(settings.store.max_buffered_bytes, startup.get_unsynced_memory() / 2);
   settings.store.index_cache_bytes = startup.get_shared_memory() / 16;
   limit_to_share(settings.store.journal_bytes, 48);
-  limit_to_share(settings.cluster.node.max_replica_buffered_bytes, 6);
+  // With its buffers for reads, the replica has an eighth.
+  limit_to_share(settings.cluster.node.max_replica_buffered_bytes, 9);
   limit_to_share(settings.cluster.node.max_retained_bytes, 24);
   limit_to_share(startup.export_config.max_buffer_bytes, 20);
 }

@@ -9,6 +9,7 @@
 #include "os/config/logging.h"
 #include "server/cluster/io/service_config.h"
 #include "server/exporter/core/config.h"
+#include "server/storage/callback.h"
 #include "server/storage/store_config.h"
 #include "transport/io/network_kind.h"
 #include "transport/mptcp/config.h"
@@ -60,6 +61,10 @@ struct StartupSettings {
   [[nodiscard]] std::uint64_t get_tcp_handshake_memory() const { return get_shared_memory() / 24; }
   // For replies that trucks leave unread. Their send buffers allocate up to twice this.
   [[nodiscard]] std::uint64_t get_reply_memory() const { return get_shared_memory() / 32; }
+  // For the admin API's downloads and listings. Two blocks always fit.
+  [[nodiscard]] std::uint64_t get_response_memory() const {
+    return std::max<std::uint64_t>(get_shared_memory() / 24, 2 * storage::kMaxReadSize);
+  }
   [[nodiscard]] std::uint64_t divide_among_shards(std::uint64_t limit) const {
     return (limit + thread_count - 1) / thread_count;
   }

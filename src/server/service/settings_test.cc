@@ -37,8 +37,9 @@ TEST(ServerSettingsTest, AllBuffersTogetherStayBelowTheMemoryLimit) {
         settings.store.segment_writer_count * storage::kBatchBufferSize +
         settings.startup.get_receive_memory() + settings.startup.get_unsynced_memory() * 4 / 3 +
         settings.store.index_cache_bytes + 2 * settings.store.journal_bytes +
-        settings.cluster.node.max_replica_buffered_bytes +
-        settings.cluster.node.max_retained_bytes + settings.startup.export_config.max_buffer_bytes;
+        settings.cluster.node.max_replica_buffered_bytes * 9 / 8 +
+        settings.startup.get_shared_memory() / 24 + settings.cluster.node.max_retained_bytes +
+        settings.startup.export_config.max_buffer_bytes;
     EXPECT_LT(buffer_bytes, limit_mib * kMebibyte * 95 / 100) << limit_mib << " MiB";
     EXPECT_GT(buffer_bytes, limit_mib * kMebibyte * 75 / 100) << limit_mib << " MiB";
     EXPECT_LT(settings.store.max_buffered_bytes, settings.startup.get_unsynced_memory());

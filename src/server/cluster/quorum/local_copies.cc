@@ -10,6 +10,8 @@ using storage::UploadRecord;
 // Beyond this, reads wait for the repair of bytes that this disk never acknowledged.
 constexpr std::size_t kMaxUnacknowledgedCount = 65536;
 constexpr std::size_t kMaxRunningCheckCount = 64;
+// Of a merge or a writer, with its state in the store.
+constexpr std::uint64_t kPendingChangeMemory = 4 * kKibibyte;
 
 std::uint64_t get_copy_or_object_size(const UploadRecord& record) {
   const UploadState& state = record.state;
@@ -61,8 +63,12 @@ void LocalCopies::merge_state(const VersionKey& key, UploadState state,
         has_marker ? storage::compute_age(*record, context_.store.get_uptime()) : Duration(), age);
     const bool is_new = !includes_state(record->state, state);
     if (!is_new && !(has_marker && adopts_age)) return callback(MergeResult{std::move(*record)});
+    if (const Expected<> room = check_backlog(); !room)
+      return callback(make_unexpected(room.error()));
+    ++pending_merge_count_;
     auto report_result = context_.defer_callback(
-        [is_new, callback = std::move(callback)](Expected<UploadRecord> merged) {
+        [this, is_new, callback = std::move(callback)](Expected<UploadRecord> merged) {
+          --pending_merge_count_;
           if (!merged) return callback(make_unexpected(merged.error()));
           callback(MergeResult{std::move(*merged), is_new});
         });
@@ -74,6 +80,13 @@ void LocalCopies::merge_state(const VersionKey& key, UploadState state,
     if (adopts_age) context_.store.merge_age(record->key, marker, age, [](const auto&) {});
   };
   context_.store.find_record(key, context_.defer_callback(std::move(merge_if_new)));
+}
+
+Expected<> LocalCopies::check_backlog(std::size_t other_count) const {
+  const std::size_t count = pending_merge_count_ + other_count;
+  if (count * kPendingChangeMemory < context_.config.max_replica_buffered_bytes) return {};
+  return make_error(ErrorCause::kOverloaded, "{} changes wait for the disk of server {}", count,
+                    context_.config.name);
 }
 
 void LocalCopies::note_merged_size(const UploadRecord& record, std::uint64_t known_size) {

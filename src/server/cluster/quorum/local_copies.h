@@ -33,6 +33,9 @@ class LocalCopies {
   // Merges what another server knows. `age` is the one that it has measured for `state`.
   void merge_state(const VersionKey& key, UploadState state, Callback<MergeResult> callback,
                    Duration age = {});
+  // Fails with kOverloaded if the pending merges and `other_count` further changes that wait for
+  // the disk have used their memory. Anti-entropy later supplies what this replica refuses.
+  [[nodiscard]] Expected<> check_backlog(std::size_t other_count = 0) const;
   // The store's observer.
   void handle_record(const storage::UploadRecord& record);
   // Call it after a change of the map.
@@ -78,6 +81,7 @@ class LocalCopies {
   std::map<VersionKey, std::uint64_t> dropped_sizes_;
   std::set<VersionKey> pending_size_checks_;
   std::size_t running_check_count_ = 0;
+  std::size_t pending_merge_count_ = 0;
 };
 
 }  // namespace haul::cluster

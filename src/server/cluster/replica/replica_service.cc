@@ -10,16 +10,6 @@ using storage::UploadRecord;
 
 constexpr Duration kRepairReportDelay = 250ms;
 
-bool can_serve_read(const UploadRecord& record, const ReadRequest& request) {
-  if (record.copy.is_mismatched() || record.copy.get_stored_size() <= request.offset) return false;
-  if (request.removed_attempt.is_set() && record.find_copy_owner() <= request.removed_attempt)
-    return false;
-  if (!request.seal) return true;
-  const auto* damaged = std::get_if<storage::DamagedCopy>(&record.copy.state);
-  return damaged != nullptr ? damaged->content == request.seal
-                            : record.copy.is_verified() && record.state.seal == request.seal;
-}
-
 }  // namespace
 
 void ReplicaService::handle_request(const Requester& requester, SyncRequest request) {
@@ -148,34 +138,6 @@ void ReplicaService::handle_request(const Requester& requester, const ListReques
        .changed_after = changed_after,
        .limit = std::clamp<std::uint32_t>(request.limit, 1, storage::kMaxPageSize)},
       context_.defer_callback(std::move(send_page)));
-}
-
-void ReplicaService::handle_request(const Requester& requester, const ReadRequest& request) {
-  const auto send_data = [this, requester](const UploadRecord& record,
-                                           Expected<storage::CopyRange> data) {
-    if (data) {
-      return context_.send_reply(requester,
-                                 ReadReply{.data = std::move(data->data),
-                                           .end_digest = data->end_digest,
-                                           .owner = record.find_copy_owner(),
-                                           .stored_size = record.copy.get_stored_size(),
-                                           .provenance = record.provenance},
-                                 Channel::kBulk);
-    }
-    context_.send_reply(requester, ReadReply{.failure = Failure::from_error(data.error()),
-                                             .state = record.state,
-                                             .stored_size = record.copy.get_stored_size(),
-                                             .provenance = record.provenance});
-  };
-  auto read_copy = [this, request, send_data](const Expected<UploadRecord>& record) {
-    if (!record) return send_data({}, make_error(ErrorCause::kIo, "{}", record.error().message));
-    if (!can_serve_read(*record, request)) {
-      return send_data(*record, make_unexpected(Error{ErrorCause::kNotFound}));
-    }
-    context_.store.read_copy_range(request.key, request.offset, storage::kMaxReadSize,
-                                   context_.defer_callback(std::bind_front(send_data, *record)));
-  };
-  context_.store.find_record(request.key, context_.defer_callback(std::move(read_copy)));
 }
 
 }  // namespace haul::cluster

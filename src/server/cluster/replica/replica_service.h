@@ -1,4 +1,4 @@
-// Answers the reads and write-backs of other servers from this server's records.
+// Answers the listings and write-backs of other servers from this server's records.
 #pragma once
 
 #include <deque>
@@ -19,7 +19,6 @@ class ReplicaService {
   // `changed_after` is what request.cursor means for this disk.
   void handle_request(const Requester& requester, const ListRequest& request,
                       std::uint64_t changed_after);
-  void handle_request(const Requester& requester, const ReadRequest& request);
   // Call it a few times a second.
   void report_repair_progress();
 

@@ -138,6 +138,8 @@ ReplicaWriter::ReplicaWriter(Services& services, ServerId entry_server, Operatio
       attempt_state_.recording_start_ns != opening.recording_start_ns;
 }
 
+ReplicaWriter::~ReplicaWriter() { services_.buffered_bytes -= early_bytes_; }
+
 void ReplicaWriter::load_record() {
   context_.store.find_record(get_key(), bind_callback([this](const Expected<UploadRecord>& record) {
                                // The observer may have supplied a newer record meanwhile.
@@ -242,6 +244,7 @@ void ReplicaWriter::start_attempt() {
                                }));
   }
   if (checks_order_) find_superseding_epoch();
+  services_.buffered_bytes -= std::exchange(early_bytes_, 0);
   for (WriteRequest& request : std::exchange(early_requests_, {})) apply_request(request);
 }
 
@@ -260,9 +263,26 @@ void ReplicaWriter::find_superseding_epoch() {
                        }));
 }
 
+// The entry server repeats discarded chunks after the first status.
+void ReplicaWriter::keep_early_request(WriteRequest request) {
+  if (is_buffer_full()) {
+    context_.counters.discarded_append_count += request.chunks.size();
+    request.chunks.clear();
+  }
+  for (const SharedBytes& chunk : request.chunks) {
+    early_bytes_ += chunk.size();
+    services_.buffered_bytes += chunk.size();
+  }
+  early_requests_.push_back(std::move(request));
+}
+
+bool ReplicaWriter::is_buffer_full() const {
+  return services_.buffered_bytes >= context_.config.max_replica_buffered_bytes;
+}
+
 void ReplicaWriter::handle_request(WriteRequest request) {
   if (request.opening) role_ = request.opening->role;
-  if (!is_loaded_) return early_requests_.push_back(std::move(request));
+  if (!is_loaded_) return keep_early_request(std::move(request));
   if (request.opening) {
     status_.refusal.reset();
     if (sealing_ == Step::kFailed) sealing_ = Step::kIdle;
@@ -323,7 +343,7 @@ void ReplicaWriter::append_chunk(std::uint64_t offset, SharedBytes chunk,
   const std::uint64_t accepted_size = get_accepted_size();
   const bool has_all_bytes = record_.state.seal && accepted_size >= record_.state.seal->size;
   if (has_all_bytes && offset + chunk.size() <= accepted_size) return;
-  const bool is_full = services_.buffered_bytes >= context_.config.max_replica_buffered_bytes;
+  const bool is_full = is_buffer_full();
   context_.counters.discarded_append_count += is_full ? 1 : 0;
   // Until the truck has compared its file with the chunks, its bytes may be of another content.
   const storage::ChunkSet* chunks = needs_hash_state_ ? record_.state.find_chunks() : nullptr;

@@ -22,6 +22,7 @@ class ReplicaWriter : public std::enable_shared_from_this<ReplicaWriter> {
 
   ReplicaWriter(Services& services, ServerId entry_server, OperationId operation_id,
                 const WriteOpening& opening);
+  ~ReplicaWriter();
 
   void load_record();
   void handle_request(WriteRequest request);
@@ -55,6 +56,8 @@ class ReplicaWriter : public std::enable_shared_from_this<ReplicaWriter> {
   void fail_opening(const Error& error);
   void start_attempt();
   void find_superseding_epoch();
+  void keep_early_request(WriteRequest request);
+  [[nodiscard]] bool is_buffer_full() const;
   void apply_request(WriteRequest& request);
   void append_chunk(std::uint64_t offset, SharedBytes chunk,
                     const std::optional<Sha256State>& base_state);
@@ -93,6 +96,7 @@ class ReplicaWriter : public std::enable_shared_from_this<ReplicaWriter> {
   storage::UploadRecord record_;
   bool is_loaded_ = false;
   std::vector<WriteRequest> early_requests_;
+  std::uint64_t early_bytes_ = 0;  // Of their chunks.
   // The next status, in the fields that do not derive from the record.
   WriteStatus status_;
   bool needs_hash_state_ = false;

@@ -8,10 +8,16 @@ void ReplicaWriters::handle_request(ServerId sender, OperationId operation_id,
                                     WriteRequest request) {
   auto position = writers_.find({sender, operation_id});
   if (position == writers_.end()) {
-    const Context& context = services_.context;
+    Context& context = services_.context;
     if (!request.opening ||
         !context.placement->get_replicas(request.opening->key.truck).contains(context.self)) {
       return;
+    }
+    if (const Expected<> room = services_.copies.check_backlog(services_.busy_writers.size());
+        !room) {
+      return context.send_message(sender, operation_id,
+                                  WriteStatus{.request_number = request.request_number,
+                                              .refusal = Failure::from_error(room.error())});
     }
     auto writer =
         std::make_shared<ReplicaWriter>(services_, sender, operation_id, *request.opening);
