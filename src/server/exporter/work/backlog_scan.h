@@ -6,6 +6,9 @@
 
 namespace haul::exporter {
 
+// Retries and takeovers depend on the full scan, so it never waits for the queue. Its rate is
+// limited, and it finds room for only a few thousand records. A second scan therefore refills the
+// queue from a larger backlog: it waits whenever the queue is full.
 class BacklogScan final : public Task {
  public:
   BacklogScan(storage::RecordStore& store, WorkQueue& queue, std::vector<storage::RecordSet> sets)
@@ -21,15 +24,22 @@ class BacklogScan final : public Task {
     std::size_t record_count = 0;
     TimePoint start_time;
   };
+  struct Scan {
+    bool is_refill = false;
+    std::optional<Position> position;  // Empty between scans.
+    TimePoint read_time;               // The earliest for the next page; kNever during a read.
+    std::optional<Expected<storage::ScanPage>> page;
+  };
 
-  void handle_page(const Expected<storage::ScanPage>& page, TimePoint now);
+  [[nodiscard]] TimePoint get_deadline(const Scan& scan) const;
+  void advance_scan(Scan& scan, TimePoint now);
+  void handle_page(Scan& scan, const Expected<storage::ScanPage>& page, TimePoint now);
 
   storage::RecordStore& store_;
   WorkQueue& queue_;
   std::vector<storage::RecordSet> sets_;
-  std::optional<Position> position_;  // Empty between scans.
-  TimePoint read_time_;               // The earliest for the next page; kNever during a read.
-  std::optional<Expected<storage::ScanPage>> page_;
+  Scan full_scan_;
+  Scan refill_scan_{.is_refill = true};
 };
 
 }  // namespace haul::exporter

@@ -1,6 +1,5 @@
 #include "server/exporter/work/work_queue.h"
 
-#include <absl/hash/hash.h>
 #include <spdlog/spdlog.h>
 
 #include <algorithm>
@@ -12,7 +11,6 @@ namespace haul::exporter {
 namespace {
 
 constexpr std::size_t kMaxWaitingCount = 2048;  // Of each class.
-constexpr std::size_t kMaxTimerCount = 100'000;
 // A truck with fewer waiting entries is admitted even if others have filled the class.
 constexpr std::size_t kMinWaitingCountPerTruck = 8;
 constexpr std::size_t kQuarantineSlotCount = 64;
@@ -30,10 +28,6 @@ std::int64_t select_older(std::int64_t left, std::int64_t right) {
 }
 
 }  // namespace
-
-std::uint64_t hash_key(const upload::VersionKey& key) {
-  return absl::HashOf(key.truck, key.name, key.upload_id);
-}
 
 WorkQueue::WorkQueue(std::string name, const std::vector<std::size_t>& slot_counts,
                      Handlers handlers)
@@ -59,35 +53,30 @@ bool WorkQueue::has_room(std::size_t record_count) const {
 }
 
 void WorkQueue::handle_record(const storage::UploadRecord& record, TimePoint now) {
-  const std::uint64_t key_hash = hash_key(record.key);
-  for (Timers* timers : {&delay_starts_, &retries_}) {
-    const auto timer = timers->find(key_hash);
-    if (timer != timers->end()) timer->second.scan_number = scan_number_;
-  }
+  for (TimerTable* timers : {&delay_starts_, &retries_}) timers->find_timer(record.key);
   if (entries_.contains(record.key)) return;
   const std::optional<Work> work = handlers_.find_work(record);
   if (!work) {
-    delay_starts_.erase(key_hash);
-    retries_.erase(key_hash);
+    delay_starts_.erase_timer(record.key);
+    retries_.erase_timer(record.key);
     return;
   }
-  const TimePoint due_time = work->postponement > Duration() ? now + work->postponement
-                                                             : find_due_time(key_hash, *work, now);
+  const TimePoint due_time = work->postponement > Duration()
+                                 ? now + work->postponement
+                                 : find_due_time(record.key, *work, now);
   if (due_time > now) return defer_work(*work, due_time, now);
   enqueue_entry(entries_.emplace(record.key, Entry{record, *work}).first, now);
 }
 
-TimePoint WorkQueue::find_due_time(std::uint64_t key_hash, const Work& work, TimePoint now) {
+TimePoint WorkQueue::find_due_time(const upload::VersionKey& key, const Work& work, TimePoint now) {
   TimePoint due_time;
   if (work.delay > Duration()) {
-    if (delay_starts_.size() >= kMaxTimerCount && !delay_starts_.contains(key_hash)) {
-      return now + work.delay;
-    }
-    const Timer delay_start{.time = now, .scan_number = scan_number_};
-    due_time = delay_starts_.try_emplace(key_hash, delay_start).first->second.time + work.delay;
+    const TimerTable::Timer* start = delay_starts_.add_timer(key, {now});
+    if (start == nullptr) start = &delay_starts_.add_shared_timer(key.truck, {now});
+    due_time = start->time + work.delay;
   }
-  const auto retry = retries_.find(key_hash);
-  return retry == retries_.end() ? due_time : std::max(due_time, retry->second.time);
+  const TimerTable::Timer* retry = retries_.find_timer(key);
+  return retry == nullptr ? due_time : std::max(due_time, retry->time);
 }
 
 void WorkQueue::defer_work(const Work& work, TimePoint due_time, TimePoint now) {
@@ -104,7 +93,7 @@ WorkQueue::WorkClass& WorkQueue::select_class(const Entry& entry) {
 void WorkQueue::enqueue_entry(Entries::iterator entry, TimePoint now) {
   WorkClass& work_class = select_class(entry->second);
   const bool is_quarantined = &work_class == &quarantine_;
-  const bool is_first_try = !retries_.contains(hash_key(entry->first));
+  const bool is_first_try = retries_.find_timer(entry->first) == nullptr;
   // Retries leave half of a truck's share to the versions that have not failed themselves.
   const std::size_t truck_count = work_class.slots.get_waiting_count(entry->first.truck);
   const bool is_share_used =
@@ -120,17 +109,16 @@ void WorkQueue::enqueue_entry(Entries::iterator entry, TimePoint now) {
 }
 
 void WorkQueue::begin_scan() {
-  ++scan_number_;
+  delay_starts_.begin_scan();
+  retries_.begin_scan();
   scan_time_ = kNever;
   previous_oldest_deferred_ = std::exchange(oldest_deferred_, 0);
 }
 
 void WorkQueue::end_scan() {
   previous_oldest_deferred_ = 0;
-  for (Timers* timers : {&delay_starts_, &retries_}) {
-    absl::erase_if(*timers,
-                   [this](const auto& timer) { return timer.second.scan_number != scan_number_; });
-  }
+  delay_starts_.end_scan();
+  retries_.end_scan();
 }
 
 TimePoint WorkQueue::get_start_time(const WorkClass& work_class) const {
@@ -164,6 +152,7 @@ void WorkQueue::start_next(WorkClass& work_class, TimePoint now) {
                                                    : work_class.slots.get_waiting_count();
   if (waiting_count <= refill_count && std::exchange(work_class.has_overflowed, false)) {
     scan_time_ = std::min(scan_time_, now);
+    needs_refill_ |= !is_quarantined;
   }
   const bool has_work = handlers_.find_work(entry->second.record).has_value();
   if (!has_work || &select_class(entry->second) != &work_class) {
@@ -185,17 +174,15 @@ void WorkQueue::handle_result(const Result& result, TimePoint now) {
   const Expected<>& outcome = result.outcome;
   if (outcome) release_truck(key.truck, now);
   if (outcome && entry.has_changed) {
-    retries_.erase(hash_key(key));
+    retries_.erase_timer(key);
     return handle_record(entry.record, now);
   }
   if (!outcome) record_failure(key, outcome.error(), now);
   const ExponentialBackoff& backoff =
       outcome || outcome.error().is_temporary() ? kTemporaryBackoff : kPermanentBackoff;
-  if (retries_.size() >= kMaxTimerCount && !retries_.contains(hash_key(key))) {
-    return defer_work(entry.work, kNever, now);
-  }
-  Timer& retry = retries_[hash_key(key)];
-  retry = {now + backoff.get_delay(retry.try_count), retry.try_count + 1, scan_number_, !outcome};
+  TimerTable::Timer* retry = retries_.add_timer(key, {});
+  if (retry == nullptr) return defer_work(entry.work, kNever, now);
+  *retry = {now + backoff.get_delay(retry->try_count), retry->try_count + 1, !outcome};
   handle_record(entry.record, now);
 }
 
@@ -225,9 +212,6 @@ std::int64_t WorkQueue::get_oldest_unix_seconds() const {
   return oldest;
 }
 
-std::string WorkQueue::get_failure() const {
-  const auto has_failed = [](const auto& retry) { return retry.second.has_failed; };
-  return std::ranges::any_of(retries_, has_failed) ? failure_ : "";
-}
+std::string WorkQueue::get_failure() const { return retries_.has_failure() ? failure_ : ""; }
 
 }  // namespace haul::exporter

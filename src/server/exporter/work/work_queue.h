@@ -6,21 +6,17 @@
 // capacity from the others, and an outage of the destination causes only a few requests a second.
 #pragma once
 
-#include <absl/container/flat_hash_map.h>
-
 #include <deque>
 #include <map>
 #include <set>
 
 #include "base/task.h"
 #include "server/exporter/core/fair_queue.h"
+#include "server/exporter/work/timer_table.h"
 #include "server/storage/callback.h"
 #include "server/storage/record.h"
 
 namespace haul::exporter {
-
-// A collision only shares a timer.
-std::uint64_t hash_key(const upload::VersionKey& key);
 
 struct Work {
   std::size_t class_index = 0;
@@ -46,6 +42,9 @@ class WorkQueue final : public Task {
   // Takes a record of a scan, which may be older than its last change.
   void handle_record(const storage::UploadRecord& record, TimePoint now);
   [[nodiscard]] bool has_room(std::size_t record_count) const;
+  // A class has omitted work that was due, and has room again.
+  [[nodiscard]] bool needs_refill() const { return needs_refill_; }
+  void begin_refill() { needs_refill_ = false; }
   // When records that are not in memory need attention; kNever if none does.
   [[nodiscard]] TimePoint get_scan_time() const { return scan_time_; }
   void begin_scan();
@@ -75,22 +74,13 @@ class WorkQueue final : public Task {
     bool has_overflowed = false;
   };
 
-  // What is remembered about a version that is not in memory.
-  struct Timer {
-    TimePoint time;
-    std::uint32_t try_count = 0;
-    std::uint32_t scan_number = 0;  // A timer that a whole scan has not touched is dropped.
-    bool has_failed = false;
-  };
-  using Timers = absl::flat_hash_map<std::uint64_t, Timer>;  // By a hash of the key.
-
   struct Result {
     Entries::iterator entry;
     WorkClass* work_class = nullptr;
     Expected<> outcome;
   };
 
-  TimePoint find_due_time(std::uint64_t key_hash, const Work& work, TimePoint now);
+  TimePoint find_due_time(const upload::VersionKey& key, const Work& work, TimePoint now);
   void defer_work(const Work& work, TimePoint due_time, TimePoint now);
   void enqueue_entry(Entries::iterator entry, TimePoint now);
   [[nodiscard]] WorkClass& select_class(const Entry& entry);
@@ -111,10 +101,10 @@ class WorkQueue final : public Task {
   TimePoint quarantine_start_time_;
   std::set<std::string> failing_trucks_;
 
-  Timers delay_starts_;
-  Timers retries_;
+  TimerTable delay_starts_;
+  TimerTable retries_;
   TimePoint scan_time_;
-  std::uint32_t scan_number_ = 0;
+  bool needs_refill_ = false;
   std::int64_t oldest_deferred_ = 0;  // Since the start of the latest scan.
   std::int64_t previous_oldest_deferred_ = 0;
 
