@@ -62,6 +62,12 @@ class FairQueue {
     return std::move(node.mapped());
   }
 
+  // A truck that uses no capacity waits for some.
+  [[nodiscard]] bool has_unserved_truck() const {
+    return std::ranges::any_of(
+        waiting_, [this](const auto& entry) { return !usages_.contains(entry.first); });
+  }
+
   [[nodiscard]] std::size_t get_waiting_count() const { return waiting_count_; }
   [[nodiscard]] std::size_t get_waiting_count(const std::string& truck) const {
     const auto entry = waiting_.find(truck);

@@ -8,6 +8,7 @@
 
 #include "base/sha256.h"
 #include "server/catalog/coordinator.h"
+#include "server/exporter/core/preemption.h"
 
 namespace haul::exporter {
 
@@ -22,6 +23,7 @@ struct Payload {
   std::vector<SharedBytes> chunks;
   std::uint64_t size = 0;
   Sha256Digest sha256{};
+  std::shared_ptr<Preemption> preemption;  // May be null, and a target may ignore it.
 
   static Payload create(Buffer content);
 };

@@ -29,6 +29,7 @@ struct HttpRequest {
   bool needs_only_status = false;
   bool is_urgent = false;     // Its body does not wait for the UploadWindow.
   ProgressObserver observer;  // Receives the size of the body so far, on the transfer thread.
+  std::shared_ptr<Preemption> preemption;  // May be null.
 
   [[nodiscard]] std::uint64_t get_body_size() const;
 };

@@ -41,6 +41,11 @@ HttpTransfer::HttpTransfer(HttpRequest request, Buffer response_body,
   if (request_.expected_response_size > kReceiveBufferSize) {
     handle_.set_option(CURLOPT_BUFFERSIZE, kReceiveBufferSize);
   }
+  if (request_.preemption) {
+    handle_.set_option(CURLOPT_NOPROGRESS, 0L);
+    handle_.set_option(CURLOPT_XFERINFOFUNCTION, check_progress);
+    handle_.set_option(CURLOPT_XFERINFODATA, this);
+  }
   handle_.set_authority_file(request_.ca_file);
   if (request_.method == "HEAD") handle_.set_option(CURLOPT_NOBODY, 1L);
   if (request_.method == "PUT" || request_.method == "POST") set_body_options();
@@ -104,9 +109,23 @@ std::size_t HttpTransfer::receive_body(char* data, std::size_t /*element_size*/,
   return size;
 }
 
+// With CURLOPT_LOW_SPEED_LIMIT, libcurl calls it every second while no byte moves.
+int HttpTransfer::check_progress(HttpTransfer* transfer, curl_off_t /*response_size*/,
+                                 curl_off_t received_size, curl_off_t /*body_size*/,
+                                 curl_off_t sent_size) {
+  const TimePoint now = runtime::read_clock();
+  const curl_off_t size = received_size + sent_size;
+  if (std::exchange(transfer->transferred_size_, size) != size) transfer->progress_time_ = now;
+  return transfer->request_.preemption->try_preempt(now - transfer->progress_time_) ? 1 : 0;
+}
+
 Expected<HttpResponse> HttpTransfer::take_response(CURLcode code) {
   response_.status = handle_.get_status();
   if (code != CURLE_OK && !(request_.needs_only_status && response_.status >= 200)) {
+    if (code == CURLE_ABORTED_BY_CALLBACK) {
+      return make_error(ErrorCause::kTimeout,
+                        "the request has stalled, and another truck's export needs its memory");
+    }
     if (code == CURLE_WRITE_ERROR) {
       return make_error(ErrorCause::kUnavailable, "the HTTP {} response exceeds {} bytes",
                         response_.status,

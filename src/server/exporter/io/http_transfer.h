@@ -24,12 +24,16 @@ class HttpTransfer {
   static int rewind_body(HttpTransfer* transfer, curl_off_t offset, int origin);
   static std::size_t receive_body(char* data, std::size_t element_size, std::size_t size,
                                   HttpTransfer* transfer);
+  static int check_progress(HttpTransfer* transfer, curl_off_t response_size,
+                            curl_off_t received_size, curl_off_t body_size, curl_off_t sent_size);
 
   HttpRequest request_;
   std::size_t chunk_index_ = 0;  // With `chunk_offset_`, the next byte of the request's body.
   std::size_t chunk_offset_ = 0;
   std::uint64_t unsent_size_ = request_.get_body_size();
   std::function<void(std::uint64_t)> send_observer_;
+  curl_off_t transferred_size_ = 0;  // In both directions.
+  TimePoint progress_time_ = runtime::read_clock();
   HttpResponse response_;
   curl::EasyHandle handle_;
 };

@@ -31,6 +31,7 @@ tl::unexpected<Error> make_response_error(const std::string& key, std::string_vi
 void set_body(S3Request& request, Payload payload, const std::string& content_type) {
   request.http.headers.push_back("Content-Type: " + content_type);
   request.http.body = std::move(payload.chunks);
+  request.http.preemption = std::move(payload.preemption);
   request.body_sha256 = payload.sha256;
 }
 

@@ -77,6 +77,7 @@ class SingleTransfer final : public Operation<WriteResult> {
           return Payload::create(builder.encode_list());
         },
         bind_step([this, list_key, payload](Payload list) {
+          list.preemption = lease_->preemption;
           store_metadata(context_, *list_key, std::move(list),
                          bind_success_step([this, payload] { put_object(payload); }));
         }));
@@ -84,6 +85,7 @@ class SingleTransfer final : public Operation<WriteResult> {
 
   void put_object(Payload payload) {
     payload.sha256 = content_.sha256;
+    payload.preemption = lease_->preemption;
     context_.target->put_object(
         std::move(header_), std::move(payload),
         bind_success_step([this](WriteResult result) { finish(std::move(result)); }));
@@ -173,6 +175,7 @@ class MultipartTransfer final : public Operation<WriteResult> {
     const std::size_t part_index = parts_.size();
     parts_.push_back({.sha256 = payload.sha256});
     ++sending_count_;
+    payload.preemption = lease->preemption;
     context_.target->put_part(
         upload_, part_index, std::move(payload),
         bind_step([this, part_index, lease](const Expected<WriteReceipt>& receipt) {

@@ -91,19 +91,36 @@ KeyPage MemoryBucket::list_objects(const std::string& prefix, const std::string&
 
 template <typename Value, typename Operation>
 void MemoryTarget::schedule_request(RequestKind kind, const std::string& key,
-                                    Callback<Value> callback, Operation operation) {
+                                    Callback<Value> callback, Operation operation,
+                                    std::shared_ptr<Preemption> preemption) {
   const RequestFault fault = select_fault ? select_fault(kind, key) : RequestFault();
-  requests_.emplace(now_ + fault.delay, [fault, callback, operation] {
-    if (!fault.error) return callback(operation());
-    if (fault.has_effect) operation();
-    callback(make_unexpected(*fault.error));
-  });
+  await_delay(now_, now_ + fault.delay, std::move(preemption),
+              [fault, callback, operation](bool is_preempted) {
+                if (is_preempted) return callback(make_error(ErrorCause::kTimeout, "preempted"));
+                if (!fault.error) return callback(operation());
+                if (fault.has_effect) operation();
+                callback(make_unexpected(*fault.error));
+              });
+}
+
+void MemoryTarget::await_delay(TimePoint start_time, TimePoint end_time,
+                               std::shared_ptr<Preemption> preemption,
+                               std::function<void(bool is_preempted)> callback) {
+  const TimePoint check_time = preemption ? std::min(end_time, now_ + 1s) : end_time;
+  requests_.emplace(check_time,
+                    [=, this, preemption = std::move(preemption), callback = std::move(callback)] {
+                      if (now_ >= end_time) return callback(false);
+                      preemption->try_preempt(now_ - start_time)
+                          ? callback(true)
+                          : await_delay(start_time, end_time, preemption, callback);
+                    });
 }
 
 void MemoryTarget::put_object(ObjectHeader header, Payload payload,
                               Callback<WriteResult> callback) {
-  schedule_request(RequestKind::kPut, header.key, callback,
-                   [=, this] { return bucket_.put_object(header, payload); });
+  schedule_request(
+      RequestKind::kPut, header.key, callback,
+      [=, this] { return bucket_.put_object(header, payload); }, payload.preemption);
 }
 
 void MemoryTarget::start_multipart(ObjectHeader header, Callback<std::string> callback) {
@@ -113,8 +130,14 @@ void MemoryTarget::start_multipart(ObjectHeader header, Callback<std::string> ca
 
 void MemoryTarget::put_part(MultipartUpload upload, std::size_t part_index, Payload payload,
                             Callback<WriteReceipt> callback) {
-  schedule_request(RequestKind::kPutPart, upload.header.key, callback,
-                   [=, this] { return bucket_.put_part(upload, part_index, payload); });
+  peak_part_count = std::max(peak_part_count, ++part_count_);
+  schedule_request<WriteReceipt>(
+      RequestKind::kPutPart, upload.header.key,
+      [this, callback](Expected<WriteReceipt> receipt) {
+        --part_count_;
+        callback(std::move(receipt));
+      },
+      [=, this] { return bucket_.put_part(upload, part_index, payload); }, payload.preemption);
 }
 
 void MemoryTarget::complete_multipart(MultipartUpload upload, std::vector<UploadedPart> parts,

@@ -87,15 +87,19 @@ class MemoryTarget final : public Target, public Task {
   [[nodiscard]] TimePoint get_next_deadline() const override;
 
   bool are_tags_reliable = true;
+  std::size_t peak_part_count = 0;  // Of put_part() calls that were unanswered at one time.
   std::function<RequestFault(RequestKind kind, const std::string& key)> select_fault;
 
  private:
   template <typename Value, typename Operation>
   void schedule_request(RequestKind kind, const std::string& key, Callback<Value> callback,
-                        Operation operation);
+                        Operation operation, std::shared_ptr<Preemption> preemption = nullptr);
+  void await_delay(TimePoint start_time, TimePoint end_time, std::shared_ptr<Preemption> preemption,
+                   std::function<void(bool is_preempted)> callback);
 
   MemoryBucket& bucket_;
   TimePoint now_;
+  std::size_t part_count_ = 0;
   std::multimap<TimePoint, std::function<void()>> requests_;
 };
 

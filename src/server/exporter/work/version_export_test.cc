@@ -108,7 +108,7 @@ TEST_F(ExportTest, HoldsNoMorePartsThanTheBudget) {
   for (int index = 0; index < 12; ++index) {
     export_file(make_test_file("video", 5 * kPartSize, 1, fmt::format("truck-{}", index)));
   }
-  EXPECT_EQ(data_request_counts_[RequestKind::kPutPart], config_.concurrency - 1);
+  EXPECT_EQ(target_->peak_part_count, config_.concurrency - 1);
 }
 
 TEST_F(ExportTest, LosesNothingAtAPowerLossAfterAnyDelay) {
@@ -280,6 +280,40 @@ TEST_F(ExportTest, StalledWritesBelowThePartSizeLeaveAPartForAnotherTruck) {
     }
     const TestFile file = make_test_file(std::to_string(concurrency), 3 * kPartSize, 1, "other");
     EXPECT_TRUE(has_object(export_file(file))) << concurrency;
+  }
+}
+
+TEST_F(ExportTest, StalledWritesThatFillTheMemoryArePreempted) {
+  select_fault_ = [](RequestKind kind, const std::string& key) {
+    return RequestFault{kind == RequestKind::kPut && key.starts_with("stalled-") ? 1h : 0h};
+  };
+  for (const auto& [concurrency, truck_count] : {std::pair(8, 7), std::pair(1, 1)}) {
+    config_.concurrency = concurrency;
+    replace_disk();
+    for (int index = 0; index < 3 * truck_count; ++index) {
+      save_file(make_test_file(std::to_string(index), kPartSize, 1,
+                               fmt::format("stalled-{}", index % truck_count)));
+    }
+    run_for(1s);
+    const TestFile file = save_file(make_test_file(std::to_string(concurrency), kPartSize));
+    EXPECT_TRUE(harness_->run_until([&] { return has_object(file); }, 25s)) << concurrency;
+  }
+}
+
+TEST_F(ExportTest, AnArchiveThatAnswersEveryWriteSlowlyGetsEveryFile) {
+  select_fault_ = [](RequestKind kind, const std::string& key) {
+    return RequestFault{kind == RequestKind::kPut && key.starts_with("slow-") ? 20s : 0s};
+  };
+  for (const std::uint64_t concurrency : {8, 1}) {
+    config_.concurrency = concurrency;
+    replace_disk();
+    for (int index = 0; index < 30; ++index)
+      save_file(make_test_file("log", kPartSize, concurrency, fmt::format("slow-{}", index)));
+    // Without preemption, the 30 writes need 100 s and 600 s.
+    const auto is_exported = [&] {
+      return exporter_->get_statistics().exported_object_count == 30;
+    };
+    EXPECT_TRUE(harness_->run_until(is_exported, concurrency == 1 ? 1800s : 300s)) << concurrency;
   }
 }
 
