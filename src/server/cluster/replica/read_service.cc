@@ -31,12 +31,9 @@ void ReadService::handle_request(const Requester& requester, const ReadRequest& 
   }
   Peer& peer = peers_[requester.server];
   const RequestId id(requester.incarnation, requester.operation_id, requester.map_version);
-  if (peer.unanswered_ids.contains(id)) return;
-  if (peer.waiting_requests.size() >= kMaxWaitingReadCount) {
-    return context_.send_reply(
-        requester, ReadReply{.failure = Failure::from_error(
-                                 {ErrorCause::kOverloaded, "too many reads wait for its disk"})});
-  }
+  // A failure would pass for a missing copy, so a request beyond the limit gets no reply.
+  if (peer.unanswered_ids.contains(id) || peer.waiting_requests.size() >= kMaxWaitingReadCount)
+    return;
   peer.unanswered_ids.insert(id);
   peer.waiting_requests.emplace_back(requester, request);
 }

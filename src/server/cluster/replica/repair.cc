@@ -89,7 +89,8 @@ TimePoint RepairQueue::get_start_time(bool is_urgent) const {
   const WaitQueue& queue = queues_[is_urgent];
   const ServerHealth& health = context_.condition.health;
   const bool yields = !is_urgent && health.busy_session_count > 0 && health.is_saturated();
-  const std::uint64_t max_bytes = yields ? kMaxYieldingBytes : kMaxRunningBytes[is_urgent];
+  const std::uint64_t max_bytes = std::min(yields ? kMaxYieldingBytes : kMaxRunningBytes[is_urgent],
+                                           context_.config.max_replica_buffered_bytes / 2);
   if (!context_.placement || queue.waiting.empty() ||
       queue.running_count * std::max(step_bytes_, kMinStepBytes) >= max_bytes) {
     return kNever;
