@@ -316,6 +316,17 @@ TEST_F(CatalogTest, TheScrubChecksOnlyTheObjectsThatAListingDoesNotConfirm) {
             20U);
 }
 
+TEST_F(CatalogTest, APassTakesOnlyAsManyRecordsAtOnceAsItsMemoryHolds) {
+  config_.max_buffer_bytes = 8 * kMebibyte;
+  restart_server();
+  run_for(1s);
+  // Each page of 1,000 records exceeds the memory, and so gets a root of its own.
+  for (int index = 0; index < 2500; ++index) store_record(fmt::format("{:0800}", index), 1000);
+  run_for(1min);
+  EXPECT_EQ(harness_->scan_records({}).size(), 1U);
+  EXPECT_GE(get_root().root.number, 3U);
+}
+
 TEST_F(CatalogTest, KeepsNoClaimsOfReplacedCheckpointsInMemory) {
   constexpr std::uint32_t kCheckpointCount = 300;
   SeededRandom random(1);

@@ -10,6 +10,11 @@ namespace {
 
 constexpr std::size_t kMaxTruckCount = 16;
 
+// A pass has several copies of the name, and of the object keys that contain it.
+std::uint64_t estimate_pass_memory(const storage::UploadRecord& record) {
+  return 2 * kKibibyte + 9 * record.key.name.size();
+}
+
 class IndexPass final : public Operation<IndexPassResult> {
  public:
   IndexPass(const CatalogParts& parts, storage::ScanQuery query,
@@ -35,19 +40,29 @@ class IndexPass final : public Operation<IndexPassResult> {
         batches_.push_back({.truck = truck, .is_checkpoint = is_checkpoint});
       }
       batches_.back().records.push_back(std::move(record));
-      ++record_count_;
     }
     query_.after = std::move(page.next);
-    if (query_.after && record_count_ < kMaxSegmentEntryCount) return start();
+    if (query_.after && has_room()) return start();
     // The last truck may have further records, and one root for all of them costs less than two.
     const std::size_t batch_count = batches_.size() - (query_.after && batches_.size() > 1 ? 1 : 0);
     run_steps(batch_count, kMaxTruckCount, std::bind_front(&IndexPass::pass_truck, this),
               bind_success_step([this, batch_count] {
                 batches_.erase(batches_.begin(),
                                batches_.begin() + static_cast<std::ptrdiff_t>(batch_count));
-                record_count_ = batches_.empty() ? 0 : batches_.front().records.size();
                 query_.after ? start() : finish(std::move(result_));
               }));
+  }
+
+  [[nodiscard]] bool has_room() const {
+    std::size_t record_count = 0;
+    std::uint64_t byte_count = 0;
+    for (const TruckBatch& batch : batches_) {
+      record_count += batch.records.size();
+      for (const storage::UploadRecord& record : batch.records)
+        byte_count += estimate_pass_memory(record);
+    }
+    return record_count < kMaxSegmentEntryCount &&
+           byte_count < parts_.context.config.max_buffer_bytes;
   }
 
   void pass_truck(std::size_t index, const Callback<>& callback) {
@@ -68,7 +83,6 @@ class IndexPass final : public Operation<IndexPassResult> {
   storage::ScanQuery query_;
   std::function<bool(const std::string&)> is_checkpoint_;
   std::vector<TruckBatch> batches_;
-  std::size_t record_count_ = 0;
   IndexPassResult result_;
 };
 

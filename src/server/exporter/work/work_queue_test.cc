@@ -97,7 +97,7 @@ TEST_F(BacklogTest, ASlowBacklogDelaysNoRetryOfAnotherTruck) {
   EXPECT_TRUE(finished_keys_.contains(key));
 }
 
-// The 200 slots of the truck need 2 s. Full scans alone would need 20 s.
+// The 200 slots of the truck need 2 s. Full scans alone need over 20 s.
 TEST_F(BacklogTest, ALargeBacklogKeepsItsSlotsBusy) {
   constexpr std::size_t kRecordCount = 30'000;
   durations_["truck"] = 13ms;
