@@ -29,6 +29,10 @@ An independent test of the operator's procedures found five bugs with one cause:
 Cluster and retention seeds without an archive now end with a restore across growth. Before the fix, 3 of the first 40 retention seeds failed (7 and 40 deleted a
 held file, and 28 lost a file). The first version of that phase failed 6 of 60 cluster seeds on its own mistake: added servers lacked the agents' observers.
 
+The first version of the wait stalled one agent seed in 200: a cluster had a handoff before its disks were initialized, and then waited for a destroyed server.
+An uninitialized disk whose first map preceded every handoff now awaits nothing (`FirstStartTest`), and without an archive a partition is filled as soon as two
+sources have its history.
+
 After such a restore, queries and `send` exit with 75 until the bytes have moved. Running agents continue.
 
 Servers that return with intact disks and a newer map are verified sources, so nothing waits for the cluster that ran meanwhile. Its holds and removals are

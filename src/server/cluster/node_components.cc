@@ -142,7 +142,8 @@ void Node::Components::update_condition() {
     manifest_cursors.load_cursors();
     if (!context.config.is_single) restart_exchanges();
   }
-  catch_up_state.set_history_sources(!metadata.is_uninitialized(), context.has_cluster_archive());
+  catch_up_state.set_history_sources(!metadata.is_uninitialized(), metadata.is_founding(),
+                                     context.has_cluster_archive());
   if (has_read_latest_map_ && !metadata.is_uninitialized()) catch_up_state.confirm_map();
   condition.is_map_durable |= context.placement && metadata.is_durable();
   condition.is_recovered_voter = voter.is_recovered();

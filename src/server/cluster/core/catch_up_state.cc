@@ -174,6 +174,7 @@ void CatchUpState::note_records_handed_over() {
 
 void CatchUpState::update_unfilled_partitions() {
   std::erase_if(unfilled_partitions_, [&](PartitionIndex index) {
+    if (!has_archive_) return is_current(index) && !needs_former_replicas(index);
     return is_current(index) && !has_only_unverified_sources(index) &&
            count_verified_sources(index, /*is_checked=*/false) == 0;
   });
@@ -229,7 +230,8 @@ void CatchUpState::update_partition(PartitionIndex index) {
 
 // Two backups of a partition's replicas have every commit of their time, and one does not.
 bool CatchUpState::needs_former_replicas(PartitionIndex index) const {
-  if (has_archive_ || placement_->get_map().epoch == 1 || !has_only_unverified_sources(index))
+  if (has_archive_ || is_founding_ || placement_->get_map().epoch == 1 ||
+      !has_only_unverified_sources(index))
     return false;
   const auto has_source_history = [&](ServerId source) {
     if (source != self_) return has_history(find_merge(source), index);

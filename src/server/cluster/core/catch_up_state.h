@@ -42,8 +42,10 @@ class CatchUpState {
   std::vector<ServerId> adopt_placement(std::shared_ptr<const Placement> placement);
   // This disk has history, and the source of maps has shown its map after this server started.
   void confirm_map() { is_map_confirmed_ = true; }
-  void set_history_sources(bool is_disk_initialized, bool has_archive) {
+  // With `is_founding`, the disk is uninitialized, but has followed the maps from the first one on.
+  void set_history_sources(bool is_disk_initialized, bool is_founding, bool has_archive) {
     is_disk_initialized_ = is_disk_initialized;
+    is_founding_ = is_founding;
     has_archive_ = has_archive;
   }
   // Until this call, replicas that all have uninitialized disks neither become current nor commit.
@@ -174,6 +176,7 @@ class CatchUpState {
   ServerId self_;
   std::shared_ptr<const Placement> placement_;
   bool is_disk_initialized_ = false;
+  bool is_founding_ = false;
   bool has_archive_ = false;
   bool is_map_confirmed_ = false;
   bool are_uninitialized_replicas_permitted_ = false;

@@ -96,6 +96,7 @@ Expected<> NodeMetadata::check_owner() const {
 }
 
 void NodeMetadata::set_map(const ClusterMap& map) {
+  if (!value_.map) value_.first_map_epoch = map.epoch;
   value_.map = map;
   write_revision();
 }

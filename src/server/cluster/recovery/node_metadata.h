@@ -33,6 +33,10 @@ class NodeMetadata {
   [[nodiscard]] const std::optional<ClusterId>& get_cluster_id() const { return value_.cluster_id; }
   // The disk was empty at a start, and has not received its history from peers or the archive.
   [[nodiscard]] bool is_uninitialized() const { return value_.is_uninitialized; }
+  // It is uninitialized, and its first map preceded every handoff.
+  [[nodiscard]] bool is_founding() const {
+    return value_.is_uninitialized && value_.first_map_epoch == 1;
+  }
   [[nodiscard]] bool is_foreign(const ClusterId& id) const {
     return value_.foreign_cluster_id == id;
   }
@@ -68,8 +72,9 @@ class NodeMetadata {
     std::optional<ClusterId> foreign_cluster_id;
     std::vector<PartitionIndex> unfilled_partitions;
     std::optional<ResumableState> resumable_state;
+    std::uint64_t first_map_epoch = 0;  // 0 if it is unknown.
     HAUL_FIELDS(server_name, starts, cursors, map, cluster_id, is_uninitialized, foreign_cluster_id,
-                unfilled_partitions, resumable_state)
+                unfilled_partitions, resumable_state, first_map_epoch)
   };
 
   static std::optional<Value> decode_value(Bytes stored);

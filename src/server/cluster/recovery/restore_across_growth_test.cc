@@ -91,6 +91,24 @@ TEST_F(RestoreAcrossGrowthTest, NothingIsAbsentUntilEveryServerHasHandedOverItsR
   expect_restored_records();
 }
 
+TEST(FirstStartTest, ANewClusterAwaitsNoRecordOfAMemberThatNeverStarted) {
+  TestCluster cluster({.server_count = 5});
+  ClusterMap map = cluster.get_map();
+  map.cluster_id = cluster.get_node(0).get_cluster_id();
+  cluster.publish_map(map);
+  for (const std::size_t index : {0, 1, 2, 3, 4}) cluster.cut_power(index);
+  for (const std::size_t index : {0, 1, 2, 3}) cluster.wipe_server(index);
+  cluster.run_for(10s);
+  cluster.publish_map(drain_server(map, "server-4", /*is_lost=*/true).value());
+  // One of them is no replica, and so cannot hand its records over during the handoff.
+  for (const std::size_t index : {0, 1, 2, 3}) {
+    ASSERT_TRUE(cluster.merge_state(index, storage::make_reservation_key("truck", "name"),
+                                    {.reserved_ordinal = cluster.take_ordinal()}));
+  }
+  ASSERT_TRUE(cluster.run_handoff());
+  EXPECT_TRUE(cluster.wait_for_catch_up(0)) << cluster.get_node(0).get_status().unready_cause;
+}
+
 class SingleServerDirectoryTest : public ::testing::Test {
  protected:
   Expected<std::unique_ptr<Node>> join_cluster(bool has_documents = false) {
