@@ -132,9 +132,10 @@ def test_the_previous_release_gives_no_wrong_answer_from_an_upgraded_archive(tes
 
 
 @pytest.mark.parametrize("server_count", [1, 3])
-def test_an_agent_of_the_previous_release_uploads_through_and_after_the_upgrade(testbed,
+@pytest.mark.parametrize("release", ["0.2.1", "0.3.0"])
+def test_an_agent_of_the_previous_release_uploads_through_and_after_the_upgrade(testbed, release,
                                                                                 server_count):
-    new_binary, testbed.binary = testbed.binary, get_previous_binary()
+    new_binary, testbed.binary = testbed.binary, get_previous_binary(release)
     tier = IngestTier(testbed, "", server_count, is_slow=True)
     server = tier.servers[0]
     agent = Agent(Route(testbed, server, ["--network", "udp", "--server", ",".join(tier.addresses),
@@ -167,14 +168,15 @@ def test_an_agent_of_the_previous_release_uploads_through_and_after_the_upgrade(
     assert agent.fetch_text("engine.log") == "before\nduring\nafter\n"
     assert sorted(row["upload_id"] for row in list_uploads(server)
                   if row["name"] in upload_ids) == sorted(upload_ids.values())
-    wait_until(lambda: "0.2.1" in server.run_admin("fleet status").stdout, "the agent's report")
+    wait_until(lambda: release in server.run_admin("fleet status").stdout, "the agent's report")
 
 
-def test_an_upgraded_agent_resumes_its_upload(testbed):
+@pytest.mark.parametrize("release", ["0.2.1", "0.3.0"])
+def test_an_upgraded_agent_resumes_its_upload(testbed, release):
     route = open_route(testbed, "udp", {"paths": [{"name": "modem", "rate_mbit": 8}]})
     agent = Agent(route)
     agent.add_file("clip", 8_000_000)
-    new_binary, testbed.binary = testbed.binary, get_previous_binary()
+    new_binary, testbed.binary = testbed.binary, get_previous_binary(release)
     agent.start()
     agent.wait_for_commit()
     agent.process.kill()

@@ -1,4 +1,4 @@
-"""The program of the previous release, and the stored data of every release."""
+"""The programs of earlier releases, and the stored data of every release."""
 
 import tarfile
 from pathlib import Path
@@ -10,9 +10,9 @@ from harness.testbed import REPOSITORY_ROOT, Testbed
 PREVIOUS_RELEASE = "0.2.1"
 
 
-def get_previous_binary() -> Path:
+def get_previous_binary(release: str = PREVIOUS_RELEASE) -> Path:
     """Skips the test unless that release is built."""
-    path = REPOSITORY_ROOT / "build/releases" / PREVIOUS_RELEASE / "haul"
+    path = REPOSITORY_ROOT / "build/releases" / release / "haul"
     if not path.exists():
         pytest.skip("needs `scripts/build_release.sh`")
     return path
