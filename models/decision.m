@@ -8,6 +8,9 @@ const
 
   INDEX_ONLY: false;             -- no manifest has the intent, and the version's bytes are on the disks
   REPLICA_EXECUTES: false;       -- a restore ends the executors; false also covers their requests in flight
+  LATE_MANIFEST: false;          -- with both: the tombstone goes to the archive, and one PUT outlasts its writer
+  ANNOUNCE_PREPARE: true;        -- the writer first archives the prepared ballot,
+  ANNOUNCE_ACCEPT: true;         -- and then the accepted one
 
   ARCHIVE_HOLD: true;
   ARCHIVE_PREPARE: true;
@@ -35,6 +38,7 @@ var
     write: Write; has_seen_hold: boolean; verdict: Verdict;
   end;
   is_checked, has_object: boolean;
+  purge_put, late_put: State;    -- The running writer's latest manifest, and that of an ended one.
   restore_count: 0..RESTORE_LIMIT;
 
 function may_read(): boolean; begin return is_checked | !READ_NEEDS_CHECK; end;
@@ -55,7 +59,15 @@ begin
   if executors[e].phase = ACCEPTING then merge_order(state, order); end;
 end;
 
+procedure merge_state(var into: State; other: State);
+begin
+  into.has_hold := into.has_hold | other.has_hold; into.has_tombstone := into.has_tombstone | other.has_tombstone;
+  merge_order(into, other.accepted);
+  if other.prepared > into.prepared then into.prepared := other.prepared; end;
+end;
+
 startstate begin
+  clear purge_put; clear late_put;
   clear index; clear backup; clear archive; clear command; clear executors;
   is_checked := true; has_object := true; restore_count := 0;
 end;
@@ -106,21 +118,27 @@ ruleset e: Executor do alias executor: executors[e] do
   end;
 end; end;
 
+-- Each is sent once the previous one is acknowledged.
+rule "send the next manifest of the purge" LATE_MANIFEST & index.has_tombstone ==> begin
+  merge_state(archive, purge_put);
+  purge_put.has_tombstone := purge_put.accepted.verdict = DELETE | (!ANNOUNCE_ACCEPT & purge_put.prepared > 0);
+  if purge_put.prepared > 0 | !ANNOUNCE_PREPARE then purge_put.accepted := index.accepted; end;
+  purge_put.prepared := index.prepared;
+end;
+rule "a late PUT takes effect" LATE_MANIFEST ==> begin merge_state(archive, late_put); end;
+
 -- The first backup is empty, so restoring it is a rebuild.
 rule "back up" restore_count < RESTORE_LIMIT ==> begin backup := index; end;
 
 rule "restore" restore_count < RESTORE_LIMIT ==> begin
   index := backup; clear backup; is_checked := false; restore_count := restore_count + 1;
-  has_object := has_object | INDEX_ONLY;
+  has_object := has_object | INDEX_ONLY; late_put := purge_put; clear purge_put;
   for e: Executor do
     if REPLICA_EXECUTES & executors[e].phase != IDLE then executors[e].phase := ENDED; end;
   end;
 end;
 
-rule "check against the archive" !is_checked ==> begin
-  index.has_hold := index.has_hold | archive.has_hold; merge_order(index, archive.accepted);
-  if archive.prepared > index.prepared then index.prepared := archive.prepared; end;
-  is_checked := true;
-end;
+-- A checkpoint also merges the manifests that it has not read.
+rule "check against the archive" !is_checked | LATE_MANIFEST ==> begin merge_state(index, archive); is_checked := true; end;
 
 invariant "held_version_survives" command.result = PROTECTED -> has_object & !index.has_tombstone;

@@ -24,3 +24,10 @@ then commits the tombstone. That costs one more commit and manifest entry there.
 **Cost.** The bytes stay on the disks until the version is deleted, also after the hold's release.
 
 **Tests.** `DelayedDeleteScheduleTest`. `PolicyChecker` exempted every object with a pending DELETE; it now requires that the disks have synced the bytes.
+
+## Open: the DELETE arrives during the fetch
+
+`hold add` reports the version as deleted, and it stays listed and unreadable until the hold's release and a `remove`. `DeleteDuringFetchScheduleTest` is an expected failure.
+
+The design that was examined, and not built, lets that command withdraw the retention, so that the removal resumes. A fetch that is still running can then complete, and a second `hold add` can count the version before
+the withdrawal commits. That trades a wrong list for the loss of a held version. A sound fix needs the resumed decision itself to prove that no replica has the bytes or is fetching them.

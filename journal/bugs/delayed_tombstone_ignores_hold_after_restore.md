@@ -23,24 +23,27 @@ precede the restore. A replica that leaves the map during a deletion stops its w
 **Tests.** `DelayedTombstoneTest` was an expected failure. It dropped the tombstones of the entry server, and now drops those of any server. `ForwardedDeletionTest` crashes the executor.
 `PausedRemovalScheduleTest.HoldEitherProtectsOrReportsTheVersion` pauses the executor as before, which is now the first replica.
 
-## Open: a request to the archive that outlasts the restore
+## A request to the archive that outlasts the restore
 
 A request that a replica has sent to the archive cannot be recalled. If the intent is in no manifest, that request can take effect after the replica's stop, the restore of all replicas, the archive check and
 `hold add`. So can one of a paused replica that was replaced before the restore. The held version is then lost. The removal has not reported success, and the request must last as long as the restore.
 
-| Intent without a manifest | Late request | Expected failure |
+| Intent without a manifest | Late request | State |
 |---|---|---|
-| The version is not exported | The tombstone's manifest, which the next archive check merges | `UnarchivedIntentScheduleTest` |
-| The archive is full | The object's DELETE | `FullArchiveScheduleTest` |
+| The version is not exported | The tombstone's manifest, which the next archive check merges | Fixed |
+| The archive is full | The object's DELETE | Open; `FullArchiveScheduleTest` is an expected failure |
 
 In both, the disks and the archive are exactly as in a run without the removal, so `hold add` must succeed. Only the executor can prevent the loss, by leaving a trace before it sends the request.
 
 **In a full archive** it can write none. Either `remove` frees nothing there, although the manual promises that it does, or `hold add` copies every held version after any restart that could be a restore.
 A marker that the executor deletes first would tell it when to copy, but nothing shows when that marker may be written again.
 
-**For an unexported version** a fix exists, and is not built. The tombstone's manifest would follow two others, each acknowledged and then confirmed by a read of the tombstone: one with the prepared ballot, which is harmless when late,
-and one with the accepted DELETE, which a later ballot supersedes. One is too few, since a takeover cannot tell whether it arrived before `hold add` succeeded. The checkpoint, the export and the events also write such
-states to manifests, and chunks and lockable objects are deleted before any manifest, so all of them need that step and a mark on the ballot. A refusal for a lock must then reach the archive too.
-That changes every deletion of an unexported version, and was judged a greater risk than this schedule shortly before a release.
+**For an unexported version** the tombstone's manifest now follows two others, each acknowledged: one with the prepared ballot, which is harmless when late, and one with the accepted DELETE, which a later ballot
+supersedes. One is too few, since a takeover cannot tell whether it arrived before `hold add` succeeded (`ANNOUNCE_PREPARE` and `ANNOUNCE_ACCEPT` in `decision.m`). A decision marks its order if it has skipped a manifest.
+The purge, the checkpoint, the export and the events all use `ManifestWriter`, so that alone adds the steps. They cost two more batched manifests for each such deletion. `UnarchivedIntentScheduleTest` and `LateManifestScheduleTest` show it.
+
+Ending a dead writer's stream by a conditional PUT of its next number was rejected: a manifest's key ends with its hash, and a stream's first manifest is unknown.
+
+**Not covered:** a late DELETE of chunks, or of a lockable object without a manifest, since those precede every manifest; and a writer that survives the restore, which only a paused replica that was replaced does.
 
 `PolicyChecker` misses the first loss, since it merges all states that it has seen and so already has the tombstone. That test reads the version instead. Random seeds restore no disks during a deletion.

@@ -150,8 +150,10 @@ struct RemovalOrder {
   bool keeps_objects = false;
   std::uint64_t rules_revision = 0;  // Of the retention rules that gave it; 0 for an operator's.
   bool is_confirmed = false;  // The lockable objects are deleted, so no ballot can be refused.
+  bool has_skipped_archive = false;  // One of its steps was committed without a manifest.
 
-  HAUL_FIELDS(ballot, verdict, attempt, keeps_objects, rules_revision, is_confirmed)
+  HAUL_FIELDS(ballot, verdict, attempt, keeps_objects, rules_revision, is_confirmed,
+              has_skipped_archive)
   auto operator<=>(const RemovalOrder&) const = default;
 };
 

@@ -141,8 +141,32 @@ TEST_F(DelayedDeleteScheduleTest, HoldReportsAVersionWhoseObjectIsAlreadyDeleted
   ASSERT_TRUE(cluster_.start_server(first_));
 }
 
-// Expected failures: journal/bugs/delayed_tombstone_ignores_hold_after_restore.md. No manifest has
-// the intent, and one request of its executor takes effect after the restore and `hold add`.
+// An expected failure: journal/bugs/delayed_delete_outlasts_hold.md.
+class DeleteDuringFetchScheduleTest : public DelayedDeleteScheduleTest {
+ protected:
+  void TearDown() override {
+    EXPECT_NONFATAL_FAILURE(DelayedDeleteScheduleTest::TearDown(), "no copy of upload");
+  }
+};
+
+TEST_F(DeleteDuringFetchScheduleTest, VersionThatAHoldReportsAsDeletedIsAbsent) {
+  archive_.get_conditions().refused_key_part = key_;
+  cluster_.get_server(second_).post_action([](cluster::Node& node) {
+    node.get_policy().add_hold({"case", "truck-0"}, [](const auto&) {});
+  });
+  cluster_.run_for(1min);
+  archive_.release_requests();
+  archive_.get_conditions() = {};
+  cluster_.run_for(1min);
+  ASSERT_EQ(add_hold().value().deleted_keys.size(), 1U);
+  cluster_.get_server(first_).set_paused(false);
+  cluster_.run_for(3min);
+  const bool is_absent = get_latest(third_) == Outcome::kNotFound;
+  EXPECT_NONFATAL_FAILURE(EXPECT_TRUE(is_absent), "is_absent");
+}
+
+// journal/bugs/delayed_tombstone_ignores_hold_after_restore.md. The index alone has decided, and
+// one request of the executor takes effect after the restore and `hold add`.
 class UnarchivedIntentScheduleTest : public HoldScheduleTest {
  protected:
   using HoldScheduleTest::HoldScheduleTest;
@@ -172,11 +196,33 @@ TEST_F(UnarchivedIntentScheduleTest, HeldVersionSurvivesTheManifestOfItsTombston
   for (const std::size_t index : {first_, second_, third_, fourth_})
     restart_server(index, CrashKind::kPowerLoss);
   cluster_.run_for(1min);
-  const bool is_deleted = get_latest(first_) == Outcome::kNotFound;
-  EXPECT_NONFATAL_FAILURE(EXPECT_FALSE(is_deleted), "is_deleted");
+  expect_latest(first_, file_x_);
 }
 
-// With locks, the first DELETE is that of the object.
+// The parameter is the time in milliseconds from the removal's start until manifests are delayed.
+class LateManifestScheduleTest : public UnarchivedIntentScheduleTest,
+                                 public testing::WithParamInterface<int> {};
+
+INSTANTIATE_TEST_SUITE_P(Delay, LateManifestScheduleTest, testing::Range(0, 480, 40));
+
+TEST_P(LateManifestScheduleTest, HoldEitherProtectsOrReportsTheVersion) {
+  archive_.get_conditions().refused_key_part = "truck-0/clip";
+  ASSERT_TRUE(upload_file(file_x_) && cluster_.run_for(5s));
+  const SimulatedCluster::Backup backup = cluster_.back_up_all_disks();
+  cluster_.get_operator().remove_files(cluster_.get_server(first_), {make_filter(file_x_)});
+  cluster_.run_for(GetParam() * 1ms);
+  archive_.get_conditions().holds_manifest_writes = true;
+  cluster_.run_for(1s);
+  archive_.get_conditions() = {};
+  cluster_.restore_all_disks(backup, /*uses_old_hosts=*/true);
+  const std::optional<catalog::HoldResult> result = add_hold();
+  archive_.release_requests();
+  for (const std::size_t index : {first_, second_, third_, fourth_})
+    restart_server(index, CrashKind::kPowerLoss);
+  expect_result(result);
+}
+
+// An expected failure. With locks, the first DELETE is that of the object.
 class FullArchiveScheduleTest : public UnarchivedIntentScheduleTest {
  protected:
   FullArchiveScheduleTest() : UnarchivedIntentScheduleTest(/*has_locks=*/true) {}

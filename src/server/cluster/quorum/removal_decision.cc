@@ -85,6 +85,13 @@ class Decision : public std::enable_shared_from_this<Decision> {
 
   void commit_intent(std::size_t index, std::optional<Error> failure,
                      const std::function<void()>& finish_step) {
+    // See ManifestWriter::archive_decision().
+    RemovalProposal& proposal = proposals_[index];
+    proposal.order.has_skipped_archive = true;
+    if (phases_[index] == Phase::kAccept) {
+      proposal.state =
+          merge_states(proposal.state, {.removal_intent = {.accepted = proposal.order}});
+    }
     commit_state(
         context_, proposals_[index].key, proposals_[index].state,
         [this, index, failure = std::move(failure), finish_step](const Expected<>& result) {
@@ -189,9 +196,9 @@ class Decision : public std::enable_shared_from_this<Decision> {
     const RemovalOrder& accepted = proposal.state.removal_intent.accepted;
     if (accepted.verdict == RemovalVerdict::kDelete &&
         !proposal.state.is_covered(accepted.attempt)) {
-      const std::uint64_t ballot = order.ballot;
-      order = accepted;
-      order.ballot = ballot;
+      const RemovalOrder own_order = std::exchange(order, accepted);
+      order.ballot = own_order.ballot;
+      order.has_skipped_archive |= own_order.has_skipped_archive;
       proposal.is_adopted = true;
       return;
     }

@@ -25,13 +25,47 @@ void ManifestWriter::write_entry(catalog::Version version, EntryCallback callbac
       is_referenced && version.state.get_known_size() > context_.config.part_bytes;
   // Evictions wait for the manifest, and a refused truck that repeats its files outdates it.
   const bool frees_space = context_.may_evict() && context_.store.needs_space(version.key.truck);
-  Batch& batch = append_entry({std::move(version), std::move(callback), is_referenced});
-  batch.multipart_count += is_multipart ? 1 : 0;
-  batch.is_urgent |= frees_space;
+  archive_decision({std::move(version), std::move(callback), is_referenced},
+                   [this, is_multipart, frees_space](Entry entry) {
+                     Batch& batch = append_entry(std::move(entry));
+                     batch.multipart_count += is_multipart ? 1 : 0;
+                     batch.is_urgent |= frees_space;
+                   });
 }
 
 void ManifestWriter::write_removal(catalog::Version version, EntryCallback callback) {
-  append_entry({std::move(version), std::move(callback)}).is_urgent = true;
+  archive_decision({std::move(version), std::move(callback)},
+                   [this](Entry entry) { append_entry(std::move(entry)).is_urgent = true; });
+}
+
+// A PUT can take effect after a restore of all replicas and a new hold. A late prepare is harmless,
+// a late accept yields to the ballot that has seen the prepare, and a late tombstone follows an
+// accept that `hold add` has seen. See models/decision.m.
+void ManifestWriter::archive_decision(Entry entry, const std::function<void(Entry)>& append) {
+  const storage::UploadState& state = entry.version.state;
+  const storage::RemovalOrder& order = state.removal_intent.accepted;
+  if (!order.has_skipped_archive || order.verdict != storage::RemovalVerdict::kDelete ||
+      order.attempt <= state.purged_attempt) {
+    return append(std::move(entry));
+  }
+  const auto write_first = [this, callback = entry.callback](const catalog::Version& step,
+                                                             std::function<void()> continuation) {
+    const auto handle_result = [callback, continuation = std::move(continuation)](
+                                   const Expected<storage::ManifestReference>& result) {
+      if (result) return continuation();
+      if (callback) callback(result);
+    };
+    append_entry({step, handle_result}).is_urgent = true;
+  };
+  const storage::RemovalOrder& prepared = state.removal_intent.prepared;
+  const catalog::Version prepare{entry.version.key,
+                                 {.latest_attempt = std::max(prepared.attempt, order.attempt),
+                                  .removal_intent = {.prepared = prepared}}};
+  catalog::Version accept = prepare;
+  accept.state.removal_intent.accepted = order;
+  write_first(prepare, [write_first, accept, append, entry = std::move(entry)] {
+    write_first(accept, [append, entry] { append(entry); });
+  });
 }
 
 ManifestWriter::Batch& ManifestWriter::append_entry(Entry entry) {

@@ -54,6 +54,8 @@ class ManifestWriter final : public Task {
     bool has_failed_commit = false;
   };
 
+  // Calls `append` once the archive has the steps that have decided the removal of its version.
+  void archive_decision(Entry entry, const std::function<void(Entry)>& append);
   Batch& append_entry(Entry entry);
   [[nodiscard]] bool is_full(const Batch& batch) const;
   void write_batch(Batch batch);

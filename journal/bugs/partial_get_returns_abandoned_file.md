@@ -1,0 +1,16 @@
+# Open: `get --partial` returns an abandoned file
+
+**Found by** the developers' [earlier note](abandoned_file_becomes_latest.md), and shown by an independent test. A paused server delivers a killed agent's bytes after `send` has saved that name. Their ordinal is higher, so
+`get --partial` and `get --follow` select them. A plain `get` is right.
+
+**Cause.** The replicas receive the same messages as for a live agent that opens a log after the `send` and then stays idle, whose prefix is the newest. So no rule on the stored state can decide.
+
+| Option | Result |
+|---|---|
+| Prefer the complete version | Hides every later open log of that name |
+| Compare the servers' dates | The bytes are stored after the pause, so their date is the later one |
+| Drop packets that have waited during a pause | Misses a server that was cut off with the bytes on its disk |
+| Store the attempt before accepting its bytes | A round trip and a sync before the first byte of each log |
+| The agent confirms its attempt after the first commit | Sound. It needs a flag in the Open, a message, a field in the state and a sync for each unfinished upload, and does not cover released agents. Not built |
+
+**Test.** The reproduction of this name is an expected failure.
