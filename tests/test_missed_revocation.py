@@ -4,6 +4,8 @@ import shutil
 import signal
 import time
 
+import pytest
+
 from harness import wait_until
 from harness.admin_api import call_api
 from harness.agents import Agent
@@ -44,6 +46,25 @@ def test_starting_server_refuses_a_revoked_operator(testbed):
     assert removal.wait() in (1, 75)
     late.wait_for_metric("ready")
     assert late.fetch_sha256("file.bin") == digest
+
+
+@pytest.mark.xfail(strict=True, raises=pytest.fail.Exception, reason="known issue")
+def test_isolated_server_shows_no_metrics_to_a_revoked_operator(testbed):
+    first, second, isolated = start_monitored_cluster(testbed)
+    first.save_file()
+    revoked = testbed.get_credentials("operator", "former")
+    isolated.wait_for_metric("trucks")
+    isolated.process.send_signal(signal.SIGSTOP)
+    revoke_holder(testbed, "former", first, second)
+    for server in (first, second):
+        assert server.process.stop() == 0
+    time.sleep(0.5)  # For so long, it may rely on its last comparison with a peer.
+    isolated.process.send_signal(signal.SIGCONT)
+    result = testbed.run_haul("status", "--json", "--admin", isolated.admin_address,
+                              "--credentials", revoked)
+    assert "truck-1" not in result.stdout
+    if "stored_bytes" in result.stdout:
+        pytest.fail("the status has the server's metrics")
 
 
 def test_isolated_server_keeps_nothing_from_a_revoked_truck(testbed):

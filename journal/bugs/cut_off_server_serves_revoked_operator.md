@@ -12,4 +12,5 @@ the peers.
 **Rejected, and cost:** `/v1/status` still answers: its warnings name the steps that end such a state, and its metrics are those
 of the unauthenticated listener. In a minority, `haul status` takes 5 s longer and lists no trucks.
 
-**Test:** tests/reproductions/recorded/cut_off_server_serves_revoked_operator.py.
+**Test:** tests/reproductions/recorded/cut_off_server_serves_revoked_operator.py. The status:
+`test_isolated_server_shows_no_metrics_to_a_revoked_operator`, an expected failure.

@@ -1,5 +1,7 @@
 #include "server/fleet/group_service.h"
 
+#include <fmt/format.h>
+
 #include <set>
 
 #include "base/tagged_codec.h"
