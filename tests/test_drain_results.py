@@ -73,7 +73,6 @@ def test_drain_ends_at_its_timeout_if_the_agent_does_not_answer(testbed, has_tri
     assert drain.wait() == EXIT_TEMPORARY, drain.describe()
 
 
-@expect_failure()
 def test_drain_saves_the_final_zeros_of_an_appended_log(testbed, has_trigger):
     """D7: `haul log` never preallocates, so its zeros are written bytes."""
     agent = start_agent(testbed)

@@ -35,6 +35,9 @@ void LogChecker::handle_write(const SpoolInode& inode) {
   for (const auto& [followed_inode, time] : followed_inodes_) {
     if (followed_inode.get() == &inode) schedule_promise(followed_inode);
   }
+  const auto entry = spool_.get_files().find(kLogPath);
+  if (entry != spool_.get_files().end() && entry->second.get() == &inode)
+    schedule_read(entry->second);
 }
 
 void LogChecker::handle_change() {
@@ -52,7 +55,10 @@ void LogChecker::handle_change() {
 }
 
 void LogChecker::set_running(bool is_running) {
-  is_running_ = is_running;
+  if (std::exchange(is_running_, is_running) && !is_running) {
+    ++stop_count_;
+    for (auto& [number, log] : logs_) log.was_readable = false;
+  }
   handle_change();
 }
 
@@ -97,6 +103,19 @@ void LogChecker::schedule_promise(const InodePtr& inode) {
         std::size_t& size = log.promises.emplace_back(promise).size;
         for (std::size_t index = promise.state_index; index < log.states.size(); ++index)
           size = std::min(size, log.states[index].content.size());
+      });
+}
+
+void LogChecker::schedule_read(const InodePtr& inode) {
+  if (!is_running_ || remove_trailing_zeros(inode->content).empty()) return;
+  world_.get_scheduler().call_after(
+      timing_.capture_delay, [this, inode, instance = inode->instance, stop_count = stop_count_,
+                              truncation_count = inode->truncation_count] {
+        const auto entry = spool_.get_files().find(kLogPath);
+        if (stop_count == stop_count_ && entry != spool_.get_files().end() &&
+            entry->second == inode && inode->instance == instance &&
+            inode->truncation_count == truncation_count)
+          logs_.at(instance->number).was_readable = true;
       });
 }
 
@@ -230,7 +249,9 @@ void LogChecker::check_losses() {
           truck_, *offset, number, to_seconds(promise.start_time.time_since_epoch()),
           to_seconds(timing_.capture_delay)));
     }
-    if (log.versions.empty() || has_gap_record(instance) || was_finished(instance)) continue;
+    if ((log.versions.empty() && !log.was_readable) || has_gap_record(instance) ||
+        was_finished(instance))
+      continue;
     if (const auto offset =
             find_lost_byte(instance, log.states.size() - 1, log.states.back().content.size())) {
       return world_.report_violation(fmt::format(

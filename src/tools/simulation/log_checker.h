@@ -71,11 +71,14 @@ class LogChecker {
     std::vector<Promise> promises;
     std::vector<LogRange> versions;
     bool has_lacked_space = false;
+    // The present process could read some of it, so a loss needs a gap record even without space.
+    bool was_readable = false;
   };
 
   void update_capturing();
   [[nodiscard]] bool was_finished(const FileInstance& instance) const;
   void schedule_promise(const InodePtr& inode);
+  void schedule_read(const InodePtr& inode);
   [[nodiscard]] bool has_gap_record(const FileInstance& instance) const;
   [[nodiscard]] bool is_byte_saved(const Log& log, std::size_t state_index,
                                    std::size_t offset) const;
@@ -93,6 +96,7 @@ class LogChecker {
   std::map<std::uint64_t, Log> logs_;  // By the number of the instance.
   std::set<std::int64_t> gap_times_ns_;
   bool is_running_ = false;
+  std::uint64_t stop_count_ = 0;
   TimePoint capture_start_time_ = kNever;  // Since when the agent has been running with space.
   InodePtr named_inode_;                   // The file at the path of the log.
   // The files that the agent must follow, and since when. One that loses its name within

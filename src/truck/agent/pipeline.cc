@@ -372,6 +372,7 @@ std::size_t Pipeline::get_file_count() const {
 
 std::optional<Error> Pipeline::find_scan_error() const {
   if (captures_.get_load_error()) return captures_.get_load_error();
+  if (captures_.get_skip_error()) return captures_.get_skip_error();
   if (!last_scan_ || last_scan_->directory_errors.empty())
     return context_.volumes.find_mount_error(/*needs_record=*/true);
   return last_scan_->directory_errors.begin()->second;

@@ -62,6 +62,7 @@ Expected<std::vector<std::shared_ptr<CaptureFile>>> CaptureJournal::load_capture
     });
     if (!file) {
       spdlog::error("skipping the capture {:?}: {}", path, file.error().message);
+      skip_error_ = file.error();
     } else if (*file == nullptr) {
       if (!spool.remove_file(path)) erased_paths.push_back(path);
     } else if (make_capture_path((*file)->get_header().id) == path) {

@@ -28,6 +28,8 @@ class CaptureJournal {
   Expected<std::vector<std::shared_ptr<CaptureFile>>> load_captures(
       SpoolFileSystem& spool, CaptureFileSystem& captures, const std::string& boot_id,
       std::vector<std::string>& erased_paths, bool was_absent = false);
+  // Of a capture that load_captures() could not load.
+  [[nodiscard]] const std::optional<Error>& get_skip_error() const { return skip_error_; }
 
   // Returns whether each of `syncs` is durable.
   std::vector<bool> sync_captures(SpoolFileSystem& spool, CaptureFileSystem& captures,
@@ -41,6 +43,7 @@ class CaptureJournal {
   Expected<> write_frame(Buffer frame);
 
   std::shared_ptr<WritableFile> file_;
+  std::optional<Error> skip_error_;
   std::uint64_t end_offset_ = 0;
   std::set<std::weak_ptr<CaptureFile>, std::owner_less<>> unsynced_captures_;
   // They have bytes only in the journal of an earlier run, which must stay until they are synced.

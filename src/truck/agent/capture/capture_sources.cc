@@ -11,8 +11,6 @@ constexpr Duration kMatchInterval = 200ms;
 // How long a generation and a closed copy wait for each other, and an open copy at most.
 constexpr Duration kCopyTimeout = 3s;
 constexpr Duration kOpenCopyTimeout = 1min;
-constexpr std::size_t kMaxCandidateCount = 1024;
-constexpr std::size_t kMaxRetainedLogCount = 1024;  // Each holds a descriptor.
 // A stat takes about a fifth of this.
 constexpr Duration kPollIntervalPerRetainedLog = 10us;
 
@@ -29,7 +27,7 @@ std::optional<PathPattern> find_rule_pattern(const RuleSet& rules, const std::st
 void CaptureTable::watch_retained_log(const std::string& path, const FileStat& stat) {
   retained_stats_[path] = stat;
   schedule_update(next_poll_time_);
-  if (retained_logs_.size() >= kMaxRetainedLogCount) return;
+  if (retained_logs_.size() >= get_max_open_file_count()) return;
   const auto has_file = [stat](const RetainedLog& log) {
     return is_same_file(log.candidate.stat, stat);
   };
@@ -46,7 +44,8 @@ void CaptureTable::watch_retained_log(const std::string& path, const FileStat& s
           return !generation.is_removed && (generation.state.source || generation.is_opening) &&
                  is_same_file(generation.state.version.stat, log.candidate.stat);
         };
-        if (!log.watch || observer_ == nullptr || retained_logs_.size() >= kMaxRetainedLogCount ||
+        if (!log.watch || observer_ == nullptr ||
+            retained_logs_.size() >= get_max_open_file_count() ||
             std::ranges::any_of(retained_logs_, has_file) ||
             std::ranges::any_of(generations_, has_source))
           return;
@@ -161,7 +160,7 @@ bool CaptureTable::offer_file(const std::string& path, const QueuedFile& file,
     candidate.is_at_log_name |= header.name == path;
   }
   if (!file.is_original && (is_source || (is_copy && !candidate.is_at_log_name &&
-                                          candidates_.size() < kMaxCandidateCount))) {
+                                          candidates_.size() < get_max_open_file_count()))) {
     candidates_.push_back(std::move(candidate));
     next_match_time_ = {};
     schedule_update();

@@ -158,9 +158,15 @@ void CaptureTable::finish_loading(LoadResult result) {
   erased_paths_ = std::move(result.erased_paths);
   if (context_.config.find_copies) request_copy_searches();
   schedule_update();
+  if (const auto error = result.captures ? journal_->get_skip_error() : result.captures.error()) {
+    skip_error_ = {ErrorCause::kUnavailable,
+                   fmt::format("cannot load the captures: {}; repair or delete that file, and "
+                               "restart the agent",
+                               error->message)};
+    spdlog::error("{}", skip_error_->message);
+    observer_->record_error(*skip_error_);
+  }
   if (!result.captures) {
-    spdlog::error("cannot load the captures: {}", result.captures.error().message);
-    observer_->record_error(result.captures.error());
     result.captures = {};
     cleanup_time_ = kNever;
   }
@@ -191,6 +197,13 @@ void CaptureTable::finish_loading(LoadResult result) {
     header.id = context_.random.draw_u64();
     header.number = next_number_++;
     add_stored_generation({std::move(header)}, record.number);
+  }
+  // A later start may load those captures, after their successors have been saved.
+  for (const std::uint64_t number : context_.instances.list_unclaimed_records()) {
+    if (skip_error_ && context_.instances.get_record(number).path.starts_with(kCaptureDirectory)) {
+      context_.instances.mark_superseded(number);
+      context_.instances.claim_record(number, [] {});
+    }
   }
   for (const auto& [log, stat] : result.logs) {
     candidates_.push_back({.path = log.path,

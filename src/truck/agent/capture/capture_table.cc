@@ -159,7 +159,15 @@ bool CaptureTable::has_successor(const Generation& generation) const {
   });
 }
 
-bool CaptureTable::has_room() const { return generations_.size() < kMaxGenerationCount; }
+// The generations take at most 5/8 of the descriptors, and each other list 1/16.
+bool CaptureTable::has_room() const {
+  return generations_.size() <
+         std::min<std::uint64_t>(kMaxGenerationCount, context_.config.descriptor_limit / 16 * 5);
+}
+
+std::size_t CaptureTable::get_max_open_file_count() const {
+  return std::min<std::uint64_t>(kMaxOpenFileCount, context_.config.descriptor_limit / 16);
+}
 
 std::set<std::string> CaptureTable::list_log_names() const {
   std::set<std::string> names;

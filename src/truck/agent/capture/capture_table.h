@@ -39,6 +39,8 @@ class CaptureTable final : public Task {
   // No file may be observed before this is true.
   [[nodiscard]] bool is_loaded() const { return is_loaded_; }
   [[nodiscard]] const std::optional<Error>& get_load_error() const { return load_error_; }
+  // Set if a capture could not be loaded, so that this run does not upload it.
+  [[nodiscard]] const std::optional<Error>& get_skip_error() const { return skip_error_; }
   // Returns true if the file at `path` belongs to a generation, or may do so.
   bool route_observation(const std::string& path, const std::optional<FileStat>& stat);
   // For any other file; `log_name` is as in SourceCandidate. Returns true if it takes the file.
@@ -82,6 +84,7 @@ class CaptureTable final : public Task {
 
   // Each holds up to two descriptors.
   static constexpr std::size_t kMaxGenerationCount = 4096;
+  static constexpr std::size_t kMaxOpenFileCount = 1024;
   // The first rename is that of a generation's own source, so the second is that of an unread file.
   static constexpr std::uint64_t kMissedRotationRenameCount = 2;
 
@@ -97,6 +100,8 @@ class CaptureTable final : public Task {
   void add_gap_record(Generation& generation);
   [[nodiscard]] bool has_successor(const Generation& generation) const;
   [[nodiscard]] bool has_room() const;
+  // Of the possible copies, and of the watched retained logs. Each holds a descriptor.
+  [[nodiscard]] std::size_t get_max_open_file_count() const;
   [[nodiscard]] std::set<std::string> list_log_names() const;
   [[nodiscard]] CopyScope make_copy_scope(const CaptureHeader& header) const;
   [[nodiscard]] bool needs_copy_search(const Generation& generation) const;
@@ -150,6 +155,7 @@ class CaptureTable final : public Task {
   std::uint64_t volume_id_ = 0;
   std::uint64_t device_ = 0;
   std::optional<Error> load_error_;
+  std::optional<Error> skip_error_;
   bool is_loading_ = false;
   bool is_loaded_ = false;
   bool is_matching_ = false;

@@ -138,6 +138,7 @@ Expected<> LogReader::update_content(const CaptureSettings& settings, const Read
   // Only a poll probes the writers. Between polls, its results hold until the source changes.
   const bool keeps_results = !request.is_poll && !request.was_written && state_.version == *version;
   if (keeps_results) state_.is_closed = was_closed;
+  const std::uint64_t old_source_size = state_.version.stat.size;
   const bool is_modified = !is_unmodified(stat, std::exchange(state_.version, *version).stat);
   const bool was_verified = std::exchange(state_.is_verified, false);
   const bool is_finished =
@@ -173,6 +174,7 @@ Expected<> LogReader::update_content(const CaptureSettings& settings, const Read
   }
   const auto size = find_written_size(stat.size - header_.start_offset, request.is_poll);
   HAUL_TRY(size);
+  fills_zeros_ |= is_modified && stat.size == old_source_size && *size > header_.stat.size;
   const std::uint64_t old_size = header_.captured_size;
   state_.suspects_update = header_.is_updated || (is_modified && *size == header_.stat.size) ||
                            (state_.suspects_update && state_.unscanned_size > 0);
@@ -235,16 +237,25 @@ Expected<std::uint64_t> LogReader::adapt_to_space(const CaptureSettings& setting
   return usable_bytes - uncaptured_size;
 }
 
-// The trailing zeros of a preallocated log wait for later bytes, or for its end.
+// The trailing zeros of a preallocated log wait for later bytes, or for its end. A reread takes
+// them for written bytes, unless a hole or an earlier write shows the preallocation.
 Expected<std::uint64_t> LogReader::find_written_size(std::uint64_t source_size, bool searches_far) {
   std::uint64_t size = header_.stat.size;
   Buffer bytes(kSampleSize);
-  if (!is_preallocated_ && source_size >= size + kSampleSize) {
+  if ((!is_preallocated_ || !fills_zeros_) && source_size >= size + kSampleSize) {
     HAUL_TRY(source_.read_bytes(source_size - kSampleSize, bytes));
     is_preallocated_ = is_zero(bytes);
   }
   if (!is_preallocated_) return source_size;
-  if (state_.is_rereading && !reread_end_) HAUL_TRY(search_zeros(size, source_size, kWholeSource));
+  if (state_.is_rereading && !reread_end_) {
+    // The search may bring a hole into the page cache, where it counts as data.
+    const bool is_sparse = has_hole(std::max(size, nonzero_end_), source_size);
+    HAUL_TRY(search_zeros(size, source_size, kWholeSource));
+    if (!fills_zeros_ && !is_sparse) {
+      is_preallocated_ = false;
+      return nonzero_end_ = source_size;
+    }
+  }
   // An append is found at once, however many zeros precede it.
   HAUL_TRY(search_zeros(std::max(size, source_size - std::min(source_size, kSampleSize)),
                         source_size, kSampleSize));
@@ -258,6 +269,14 @@ Expected<std::uint64_t> LogReader::find_written_size(std::uint64_t source_size, 
     search_offset_ = *next_offset < source_size ? *next_offset : 0;
   }
   return std::clamp(nonzero_end_, size, source_size);
+}
+
+bool LogReader::has_hole(std::uint64_t offset, std::uint64_t end_offset) const {
+  for (offset += kSampleSize; offset < end_offset; offset += kNearSearchSize) {
+    if (source_.watch->find_data(header_.start_offset + offset) > header_.start_offset + offset)
+      return true;
+  }
+  return false;
 }
 
 Expected<std::uint64_t> LogReader::search_zeros(std::uint64_t offset, std::uint64_t source_size,

@@ -163,6 +163,8 @@ class LogReader {
   // Returns the number of bytes that may still be captured.
   Expected<std::uint64_t> adapt_to_space(const CaptureSettings& settings, bool may_capture);
   Expected<std::uint64_t> find_written_size(std::uint64_t source_size, bool searches_far);
+  // It may miss one that is shorter than a few blocks.
+  [[nodiscard]] bool has_hole(std::uint64_t offset, std::uint64_t end_offset) const;
   // Reads about `max_zero_count` zeros from `offset` on, and returns the offset after them.
   Expected<std::uint64_t> search_zeros(std::uint64_t offset, std::uint64_t source_size,
                                        std::uint64_t max_zero_count);
@@ -203,9 +205,10 @@ class LogReader {
   // A writer with a mapping may change a page again, which leaves the modification time.
   bool may_have_dirty_pages_ = true;
   bool is_preallocated_ = false;
-  std::uint64_t nonzero_end_ = 0;            // Of the last nonzero byte that a search has found.
-  std::uint64_t search_offset_ = 0;          // Where the next poll searches the preallocated zeros.
-  std::uint64_t scan_offset_ = 0;            // Where scan_for_updates() continues; it wraps around.
+  bool fills_zeros_ = false;         // A write has continued the log without changing its size.
+  std::uint64_t nonzero_end_ = 0;    // Of the last nonzero byte that a search has found.
+  std::uint64_t search_offset_ = 0;  // Where the next poll searches the preallocated zeros.
+  std::uint64_t scan_offset_ = 0;    // Where scan_for_updates() continues; it wraps around.
   std::optional<std::uint64_t> reread_end_;  // Empty until the reread has found the written size.
   bool has_space_ = true;                    // On the disk, at the last read.
   unsigned remaining_backoff_count_ = 0;     // Of polls after a failed write.

@@ -50,7 +50,8 @@ struct AgentConfig {
   // For --once: a failed file is not tried again, and only an on_request rule causes a control
   // connection.
   bool runs_once = false;
-  bool has_udp_headers = false;  // On the udp network.
+  std::uint64_t descriptor_limit = UINT64_MAX;  // Of the process.
+  bool has_udp_headers = false;                 // On the udp network.
 };
 
 // The references must outlive the agent.

@@ -178,5 +178,27 @@ TEST_F(CaptureTest, GapRecordCountsUncapturedBytes) {
               ElementsAre("{\"size\":10,\"cause\":\"truncation\"}\n"));
 }
 
+TEST_F(FollowTest, CaptureThatOneRunCannotLoadStaysBehindItsSuccessor) {
+  const auto file_system = std::make_shared<FaultySpool>(spool_.file_system);
+  config_.file_system = file_system;
+  start_agent();
+  agent_->set_paused(true);
+  append_line("first");
+  remove(path_);
+  run_agent(10s);
+  file_system->faults->unreadable_directory = kCaptureDirectory;
+  start_agent();
+  agent_->set_paused(false);
+  append_line("second");
+  run_until_removed("engine.log");
+  run_agent(10s);
+  EXPECT_FALSE(agent_->report_outcome());
+  file_system->faults->unreadable_directory.reset();
+  start_agent();
+  ASSERT_TRUE(run_agent(10min, [&] { return is_empty(spool_.directory); }));
+  EXPECT_THAT(list_complete_versions("engine.log"), testing::ElementsAre("second"));
+  EXPECT_EQ(count_uploads(), 2U);
+}
+
 }  // namespace
 }  // namespace haul::agent

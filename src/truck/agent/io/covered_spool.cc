@@ -53,7 +53,7 @@ void CoveredSpool::move_captures(const std::filesystem::path& spool_directory) c
                             runtime::read_boot_id(), erased_paths);
   if (!captures)
     return spdlog::error("cannot load the captures below the mount: {}", captures.error().message);
-  bool has_failed = false;
+  bool has_failed = journal.get_skip_error().has_value();
   for (const std::shared_ptr<CaptureFile>& capture : *captures) {
     const Expected<> result = move_capture(*capture, *covered_spool, spool_directory);
     if (result) continue;

@@ -427,5 +427,23 @@ TEST_F(FollowTest, DeadlineOfAnEmptyLogStartsWithItsFirstBytes) {
   EXPECT_THAT(get_ingest().contents, IsEmpty());
 }
 
+TEST_F(FollowTest, DrainSavesAppendedZerosButNotPreallocatedOnes) {
+  const std::string zeros(64 * kKibibyte, '\0');
+  spool_.write_file("appended.log", "one" + zeros);
+  spool_.write_file("filled.log", "one" + zeros);
+  spool_.write_file("sparse.log", "one");
+  resize_file(spool_.directory / "sparse.log", 64 * kMebibyte);
+  start_agent();
+  run_agent(2s);
+  std::fstream(spool_.directory / "filled.log").seekp(3) << "two";
+  run_agent(2s);
+  agent_->handle_local_request(now_, control::DrainQuery{1}, [](const auto&) {});
+  run_agent(10s);
+  std::map<std::string, std::size_t> sizes;
+  for (const auto& [key, content] : get_ingest().contents) sizes[key.name] = content.bytes.size();
+  EXPECT_EQ(sizes, (decltype(sizes){
+                       {"appended.log", 3 + zeros.size()}, {"filled.log", 6}, {"sparse.log", 3}}));
+}
+
 }  // namespace
 }  // namespace haul::agent

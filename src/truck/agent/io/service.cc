@@ -44,10 +44,15 @@ struct Launch {
   std::optional<std::pair<StartupSettings, Error>> failure;  // Of the last start that failed.
 };
 
-// Each file in transfer holds a descriptor.
-void raise_descriptor_limit() {
+rlimit read_descriptor_limit() {
   rlimit limit{};
   ::getrlimit(RLIMIT_NOFILE, &limit);
+  return limit;
+}
+
+// Each file in transfer holds a descriptor.
+void raise_descriptor_limit() {
+  rlimit limit = read_descriptor_limit();
   limit.rlim_cur = limit.rlim_max;
   ::setrlimit(RLIMIT_NOFILE, &limit);
 }
@@ -334,6 +339,7 @@ class Service {
         .remove_redundant_backup =
             std::bind_front(&LogRecovery::remove_redundant_backup, make_log_recovery()),
         .runs_once = runs_once_,
+        .descriptor_limit = read_descriptor_limit().rlim_cur,
         .has_udp_headers = settings.startup.network == runtime::NetworkKind::kUdp};
   }
 
