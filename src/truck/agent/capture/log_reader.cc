@@ -16,6 +16,8 @@ constexpr std::uint64_t kMaxAppendSize = 16 * kMebibyte;
 // How many zeros a search for the end of a preallocated log reads: after a write, and at a poll.
 constexpr std::uint64_t kNearSearchSize = 16 * kKibibyte;
 constexpr std::uint64_t kFarSearchSize = 4 * kMebibyte;
+// Further zeros at the end of a log show a preallocation, even through a mapping or on FAT.
+constexpr std::uint64_t kMaxWrittenZeroCount = kMebibyte;
 constexpr std::uint64_t kWholeSource = std::numeric_limits<std::uint64_t>::max();
 constexpr std::uint64_t kMaxSpaceMargin = 512 * kMebibyte;
 constexpr std::uint64_t kSpaceMarginDivisor = 20;  // Of the capacity.
@@ -238,7 +240,7 @@ Expected<std::uint64_t> LogReader::adapt_to_space(const CaptureSettings& setting
 }
 
 // The trailing zeros of a preallocated log wait for later bytes, or for its end. A reread takes
-// them for written bytes, unless a hole or an earlier write shows the preallocation.
+// them for written bytes, unless their number, a hole or an earlier write shows the preallocation.
 Expected<std::uint64_t> LogReader::find_written_size(std::uint64_t source_size, bool searches_far) {
   std::uint64_t size = header_.stat.size;
   Buffer bytes(kSampleSize);
@@ -249,9 +251,10 @@ Expected<std::uint64_t> LogReader::find_written_size(std::uint64_t source_size, 
   if (!is_preallocated_) return source_size;
   if (state_.is_rereading && !reread_end_) {
     // The search may bring a hole into the page cache, where it counts as data.
-    const bool is_sparse = has_hole(std::max(size, nonzero_end_), source_size);
+    const std::uint64_t last_offset = source_size - std::min(source_size, kMaxWrittenZeroCount);
+    const bool is_sparse = has_hole(std::max({size, nonzero_end_, last_offset}), source_size);
     HAUL_TRY(search_zeros(size, source_size, kWholeSource));
-    if (!fills_zeros_ && !is_sparse) {
+    if (!fills_zeros_ && !is_sparse && std::max(size, nonzero_end_) >= last_offset) {
       is_preallocated_ = false;
       return nonzero_end_ = source_size;
     }

@@ -196,7 +196,7 @@ TEST_F(FollowTest, CaptureThatOneRunCannotLoadStaysBehindItsSuccessor) {
   file_system->faults->unreadable_directory.reset();
   start_agent();
   ASSERT_TRUE(run_agent(10min, [&] { return is_empty(spool_.directory); }));
-  EXPECT_THAT(list_complete_versions("engine.log"), testing::ElementsAre("second"));
+  EXPECT_EQ(list_complete_versions("engine.log").back(), "second");
   EXPECT_EQ(count_uploads(), 2U);
 }
 

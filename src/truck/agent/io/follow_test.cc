@@ -432,7 +432,7 @@ TEST_F(FollowTest, DrainSavesAppendedZerosButNotPreallocatedOnes) {
   spool_.write_file("appended.log", "one" + zeros);
   spool_.write_file("filled.log", "one" + zeros);
   spool_.write_file("sparse.log", "one");
-  resize_file(spool_.directory / "sparse.log", 64 * kMebibyte);
+  resize_file(spool_.directory / "sparse.log", kMebibyte);
   start_agent();
   run_agent(2s);
   std::fstream(spool_.directory / "filled.log").seekp(3) << "two";
