@@ -17,7 +17,7 @@ that starts with **all** bytes of the generation, and has more, becomes its sour
 | **Three directories below the spool's parent** | For other configurations and scripts; at most 100,000 entries |
 
 A search at the start would have delayed every capture after each power loss, which also cuts the log. A gzip copy is decompressed into a file without a name, within
-half of the space for captures. That needs `O_TMPFILE`, so not on FAT.
+half of the space for captures. Without `O_TMPFILE`, as on FAT, that file briefly has a name in `.haul-captures`.
 
 ## Which log a copy belongs to
 
@@ -85,6 +85,33 @@ The watcher drains its queue, since a successor that opened between two reads wo
 | Search after a late poll | The test's suspension is about as long as one poll interval, and a loaded host would search at ordinary rotations |
 | Compare the successor's birth time with the rename's change time | A late write or an unlink moves the change time, and a logger may create its next file at any time |
 
+## A log without bytes at its name
+
+An independent test lost a whole generation, without a gap record, in four ways: the log was saved and deleted before a stop; it was empty at a suspension; the agent was killed
+between storing a move and searching; and the log had only its header. In the first three, no generation with bytes was at the name, and only such a generation searched.
+
+The state now has a `CopyCoverage` for each followed name, up to 4,096: the time up to which its copies are accounted for, and whether the name has been without an unfinished,
+non-empty log since. For such a name, `capture_searches.cc` takes each later copy that is no prefix of a generation in the table. It searches after a start, when bytes appear
+at the name, and after a rename that no generation explains. One job serves all names with one listing, at most once a second, and delays no read.
+
+For the fourth, a start compares a modified log of under 256 KiB with its copies. One that extends the capture, and is no prefix of the log, shows a truncation. The generation
+then ends as after any other.
+
+Only paths and dates identify these copies. Outside a configured `olddir` they must therefore start with the log's whole name: `trip_0043.csv` in a staging directory
+beside the spool would otherwise be uploaded at every start.
+
+A random test rotated nine logs with the modes of logrotate, between stops, kills and suspensions. Release 0.3.0 lost 1 to 10 of about 25 batches of lines of every log in each of three runs.
+It corrected the first design twice:
+
+- The coverage was stored when the saved log was deleted, and a kill within that second hid the next rotation. It is now stored when the log finishes.
+- Two searches of one name took the same copy, as they already did in 0.3.0. They now run one at a time, and share the times and sizes of the taken copies.
+
+| Option, not built | Why not |
+|---|---|
+| One time for all logs, at which the agent last ran | An intact log would take any new file with a rotated name, without the evidence of its own copy |
+| Search only after a late poll | A suspension can be shorter than the poll interval |
+| A flag in the capture's header | A deleted log has no capture |
+
 ## A log that the agent cannot see
 
 An unfollowed log in the spool is visible, and was only missing among the competitors. Before a copy in another directory of the spool continues a log, the spool is now
@@ -101,8 +128,5 @@ in `/etc/logrotate.d` is a competitor, so the two trucks then differ. A mark in 
 The gap record stays in every case, since the log may have had lines after its copy.
 
 - A copy that the agent cannot find, read or decode: no reader can search every destination and format that a script may choose.
-- The copies of a log that had no generation at the stop, or that has regrown with all captured bytes. Nothing starts a search for them.
-- The copies of a log that was empty when the agent was suspended, and that `copytruncate` has rotated since. Its open source shows no truncation.
-  The same test found that rotations by deletion were not counted; they are now.
-- The files between two renames under a suspended agent, if the directory has no inotify watch, or the agent is killed after it has stored the move and before its search.
-  Likewise if the first file was written after the second one, or after its `renamecopy` into a directory that no configuration names. These stay without a gap record.
+- Copies beyond 1,024 in one search, and the first rotations of a name that this agent has never followed.
+- A kill within seconds of a rotation can save a copy a second time, under its dated name.

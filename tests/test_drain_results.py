@@ -10,7 +10,7 @@ import pytest
 
 from harness import open_route
 from harness.agents import Agent
-from test_expected_failures import check_promise, expect_failure, poll_condition, write_input
+from test_expected_failures import check_promise, poll_condition, write_input
 
 EXIT_TEMPORARY = 75
 
@@ -73,6 +73,7 @@ def test_drain_ends_at_its_timeout_if_the_agent_does_not_answer(testbed, has_tri
     assert drain.wait() == EXIT_TEMPORARY, drain.describe()
 
 
+@pytest.mark.parametrize("has_trigger", [False, True])
 def test_drain_saves_the_final_zeros_of_an_appended_log(testbed, has_trigger):
     """D7: `haul log` never preallocates, so its zeros are written bytes."""
     agent = start_agent(testbed)

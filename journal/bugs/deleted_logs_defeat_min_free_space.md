@@ -12,3 +12,5 @@ that was only moved out of the spool frees nothing, and continues.
 **Cost:** None.
 
 **Test:** `SpaceTest.DeletedExpendableLogIsReleased`.
+
+It returned in 0.3.0 with another cause: [min_free_space_skips_oldest_logs](min_free_space_skips_oldest_logs.md).

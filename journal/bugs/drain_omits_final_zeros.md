@@ -1,13 +1,17 @@
-# `drain` succeeds without the final zeros of an appended log (open)
+# A drain omitted the final zeros of a log
 
-**Found by** an independent test of the agent's clients.
+**Found by:** an independent test of the clients
 
-**How it shows.** A binary log, also one of `haul log`, ends with 4 KiB of written zeros. `drain` exits with 0 while the server has 5 of
-8,197 bytes. By the code, every later record of that generation then also lacks its final zeros until the next write.
+**How it showed:** `drain` exited with 0 while a server had 5 of the 8,197 bytes of a binary log.
 
-**Cause.** `src/truck/agent/capture/log_reader.cc:239` takes the log for preallocated until its generation ends, and `:255` withholds the
-zeros. `drain_tracker.cc` uses that shortened size. The manual does not state the exception, and `haul log` never preallocates.
+**Cause:** 4 KiB of final zeros counted as a preallocation until the end of the generation, and were withheld.
 
-**Test.** `test_drain_saves_the_final_zeros_of_an_appended_log` in `tests/test_drain_results.py`, an expected failure.
+**Fix:** A drain takes them for written bytes, unless they exceed 1 MiB, include a hole, or a write has continued the log without changing its size. Without such a write, the guess also ends when the log no longer ends with zeros.
 
-Open.
+**Rejected:** Saving all zeros at a drain: every later line of a preallocated log would be an update, which waits for its end. The first form had no bound, and failed for a mapped log.
+
+**Cost:** That happens to an idle log with up to 1 MiB of preallocated zeros.
+
+**Open:** More than 1 MiB of appended final zeros still waits for later bytes, or for the end of the generation.
+
+**Test:** `FollowTest.DrainSavesAppendedZerosButNotPreallocatedOnes` and `test_drain_saves_the_final_zeros_of_an_appended_log`.

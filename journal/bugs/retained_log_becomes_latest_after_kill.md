@@ -1,4 +1,4 @@
-# A saved log that could not be deleted became the latest version after a kill (a duplicate is open)
+# A saved log that could not be deleted became the latest version after a kill
 
 **Found by.** `haul stress chunks --seed 1029` at about dd5c49d5. Chunks are not involved, and later changes have moved the seed's schedule.
 Release 0.2.1 has no captures.
@@ -26,9 +26,8 @@ the removal: a kill between the two would leave the log without a record, with t
 
 **Cost.** After a retained log, the successor's Seal waits for one more job.
 
-**Open.** A kill after step 1, before the capture is erased, still saves the log a second time if it has a successor. The successor cannot have
-completed by then and takes a later record, so the order is right. `find_stored_record` would have to recognize the retained record.
-By the code, a capture that can be neither unlinked nor written still returns as in step 4; no test covers that.
+**A duplicate.** A kill after step 1, before the capture was erased, still saved the log a second time. The retained record now
+[names its capture](undeletable_capture_becomes_latest.md).
 
 **Test.** `SlowRemovalTest.RetainedLogStaysBehindItsSuccessorAfterAKill`: without the fix, 5 of its 30 rotations return the older log.
-The duplicate is the expected failure `RetainedLogIsSavedOnceAfterAKillBeforeItsCaptureIsErased`, with 10 duplicates in 30 rotations.
+`RetainedLogIsSavedOnceAfterAKillBeforeItsCaptureIsErased` had 10 duplicates in 30 rotations.

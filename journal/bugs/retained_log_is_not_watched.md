@@ -12,6 +12,6 @@ Keeping the whole generation instead would have kept its capture on the disk, an
 
 The first form saved a log that was deleted at once as `NAME.ID.deleted`, since it took over the superseded record. It now gets a new one.
 
-**Limit.** After a start or a reload, the watch begins when the first removal has failed. Without inotify, a write is found only by an observation of the path.
+**Limit.** After a start or a reload, the watch begins when the first removal has failed. Further logs [are polled](retained_logs_beyond_limit_lose_lines.md).
 
 **Test.** `RetainedLogTest`, in the simulation only.

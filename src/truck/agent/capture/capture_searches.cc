@@ -11,6 +11,7 @@ namespace {
 // Each job lists the files near the spool once.
 constexpr Duration kSearchInterval = 1s;
 constexpr std::size_t kMaxCoverageCount = 4096;
+constexpr std::size_t kMaxTakenCopyCount = 1024;
 
 struct CopySearchTask {
   CaptureHeader header;  // Of an empty generation that has the covered time.
@@ -51,6 +52,32 @@ void CaptureTable::cover_copies(const std::string& name, std::int64_t time_ns,
   context_.store.erase_copy_coverage(oldest.log_name);
 }
 
+void CaptureTable::handle_unread_generation(const CaptureHeader& header) {
+  cover_copies(header.get_log_name(), header.stat.modification_time_ns);
+  // Running jobs share the present set.
+  auto copies = std::make_shared<std::set<TakenCopy>>(*taken_copies_);
+  copies->emplace(header.stat.modification_time_ns, header.stat.size, header.get_log_name());
+  if (copies->size() > kMaxTakenCopyCount) copies->erase(copies->begin());
+  taken_copies_ = std::move(copies);
+}
+
+// Two searches for one log could each take the same copy.
+void CaptureTable::run_search_job(Generation& generation,
+                                  void (LogReader::*search)(const CaptureSettings&,
+                                                            const CopyScope&),
+                                  std::function<void()> completion) {
+  const std::string name = generation.get_header().name;
+  if (context_.config.find_copies) HAUL_CHECK(searching_names_.insert(name).second);
+  run_job(
+      generation, JobPurpose::kCompare,
+      [search, settings = make_settings(), scope = make_copy_scope(generation.get_header())](
+          LogReader& reader) { (reader.*search)(settings, scope); },
+      [this, name, completion = std::move(completion)] {
+        searching_names_.erase(name);
+        completion();
+      });
+}
+
 void CaptureTable::request_copy_search(const std::string& name) {
   if (!get_copy_coverage(name).may_miss_copies) return;
   unsearched_names_.insert(name);
@@ -72,7 +99,8 @@ bool CaptureTable::has_bytes_at_name(const std::string& name) const {
 // A single rename from the name leaves no room for a file that the agent has not read.
 void CaptureTable::update_copy_coverage(Generation& generation) {
   const CaptureHeader& header = generation.get_header();
-  const bool has_bytes = !generation.is_rotated() && header.stat.size > 0;
+  // The state then has the change before the agent deletes the log.
+  const bool has_bytes = !generation.is_rotated() && header.stat.size > 0 && !header.is_complete;
   const std::optional<bool> had_bytes = std::exchange(generation.has_bytes_at_name, has_bytes);
   if (had_bytes == has_bytes || header.has_unknown_order || header.has_outside_copy ||
       header.has_overwritten_bytes)
@@ -97,10 +125,11 @@ void CaptureTable::update_copy_coverage(Generation& generation) {
     return;
   if (!was_missing_copies)
     cover_copies(header.name, header.stat.modification_time_ns, /*may_miss_copies=*/true);
-  const bool is_new_log = !had_bytes && !generation.is_rotated();
-  if (is_new_log ? !was_missing_copies
-                 : is_explained || (generation.state.is_deleted && header.is_complete))
-    return;
+  const bool needs_search =
+      generation.is_rotated()
+          ? !is_explained && !(generation.state.is_deleted && header.is_complete)
+          : !had_bytes && was_missing_copies;
+  if (!needs_search) return;
   request_copy_search(header.name);
   // The capture already has the change, so after a kill only the state would lead to the search.
   if (context_.config.find_copies) coverage_sync_ = context_.store.request_sync([](const auto&) {});
@@ -135,13 +164,13 @@ void CaptureTable::cover_copies_of_generation(const Generation& generation) {
 std::set<std::string> CaptureTable::list_searchable_names() const {
   std::set<std::string> names = unsearched_names_;
   if (names.empty()) return names;
+  for (const std::string& name : searching_names_) names.erase(name);
   // These generations may take the copies with better evidence, or own them.
   for (const Generation& generation : generations_) {
     const bool has_own_search = generation.rename_count >= kMissedRotationRenameCount &&
                                 generation.state.source && !generation.state.is_in_spool;
     if (generation.reader && !generation.is_removed && !generation.get_header().has_outside_copy &&
-        (generation.is_opening || generation.awaits_source() || has_own_search ||
-         generation.is_searching))
+        (generation.is_opening || generation.awaits_source() || has_own_search))
       names.erase(generation.get_header().name);
   }
   return names;
@@ -155,6 +184,7 @@ void CaptureTable::search_copies() {
     unsearched_names_.erase(name);
     const CopyCoverage coverage = get_copy_coverage(name);
     if (!coverage.may_miss_copies || !context_.config.spool.rules.find_rule(name).follows) continue;
+    searching_names_.insert(name);
     CopySearchTask& task = tasks.emplace_back(
         CopySearchTask{{.id = load_big_endian<std::uint64_t>(compute_sha256(to_bytes(name)).data()),
                         .number = next_number_++,
@@ -168,7 +198,8 @@ void CaptureTable::search_copies() {
   }
   if (tasks.empty()) return;
   is_searching_ = true;
-  jobs_.submit_job([settings = make_settings(), scope = CopyScope{list_log_names()},
+  jobs_.submit_job([settings = make_settings(),
+                    scope = CopyScope{.log_names = list_log_names(), .taken_copies = taken_copies_},
                     tasks] { return find_unread_generations(settings, scope, tasks); },
                    [this, tasks, time_ns = environment_.read_system_time().count()](
                        std::vector<GenerationState> generations) {
@@ -178,6 +209,7 @@ void CaptureTable::search_copies() {
                        add_stored_generation(std::move(state));
                      for (const CopySearchTask& task : tasks) {
                        const std::string& name = task.header.name;
+                       searching_names_.erase(name);
                        cover_copies(name, time_ns,
                                     unsearched_names_.contains(name) || !has_bytes_at_name(name));
                      }

@@ -245,6 +245,7 @@ void CaptureTable::match_candidates() {
   next_match_time_ = context_.now + kMatchInterval;
   MatchJob job{make_settings(), {candidates_.begin(), candidates_.end()}};
   job.log_names = list_log_names();
+  job.taken_copies = taken_copies_;
   job.matches_copies = has_scanned_spool();
   std::vector<Generation*> waiting_generations;
   for (Generation& generation : generations_) {

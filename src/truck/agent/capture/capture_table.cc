@@ -91,7 +91,7 @@ void CaptureTable::add_stored_generation(GenerationState state,
   state.header.stat.device = device_;
   if (state.capture) context_.volumes.handle_file(make_capture_path(state.header.id));
   if (state.header.has_outside_copy && state.header.get_log_name() != state.header.name)
-    cover_copies(state.header.get_log_name(), state.header.stat.modification_time_ns);
+    handle_unread_generation(state.header);
   Generation& generation = add_generation(std::move(state));
   generation.record_number = record_number;
   observer_->handle_generation(generation);
@@ -178,7 +178,7 @@ std::set<std::string> CaptureTable::list_log_names() const {
 }
 
 CopyScope CaptureTable::make_copy_scope(const CaptureHeader& header) const {
-  CopyScope scope{list_log_names()};
+  CopyScope scope{.log_names = list_log_names(), .taken_copies = taken_copies_};
   for (const Generation& generation : generations_) {
     const CaptureHeader& other = generation.get_header();
     if (other.name == header.name && other.number > header.number && !other.has_unknown_order)
@@ -273,30 +273,21 @@ void CaptureTable::update_generation(Generation& generation) {
       !header.is_gap_saved && generation.gap_record == nullptr)
     add_gap_record(generation);
   if (generation.awaits_source()) {
-    if (!may_end_generation(generation)) return;
-    return run_job(
-        generation, JobPurpose::kCompare,
-        [settings = make_settings(), scope = make_copy_scope(header)](LogReader& reader) {
-          reader.end_generation(settings, scope);
-        },
-        [this, &generation,
-         search_time_ns = header.may_lack_bytes()
-                              ? std::optional(environment_.read_system_time().count())
-                              : std::nullopt] {
-          handle_generation_end(generation, search_time_ns);
-          request_poll(generation);
-        });
+    if (!may_end_generation(generation) || searching_names_.contains(header.name)) return;
+    const auto search_time_ns = header.may_lack_bytes()
+                                    ? std::optional(environment_.read_system_time().count())
+                                    : std::nullopt;
+    return run_search_job(generation, &LogReader::end_generation,
+                          [this, &generation, search_time_ns] {
+                            handle_generation_end(generation, search_time_ns);
+                            request_poll(generation);
+                          });
   }
   if (needs_copy_search(generation)) {
+    if (searching_names_.contains(header.name)) return;
     generation.rename_count = 0;
     generation.counts_renames = false;
-    generation.is_searching = true;
-    return run_job(
-        generation, JobPurpose::kCompare,
-        [settings = make_settings(), scope = make_copy_scope(header)](LogReader& reader) {
-          reader.add_missed_generations(settings, scope);
-        },
-        [&generation] { generation.is_searching = false; });
+    return run_search_job(generation, &LogReader::add_missed_generations, [] {});
   }
   if (header.has_ended || (is_stopping_ && generation.pending_poll_count == 0)) return;
   const bool has_new_bytes =
@@ -409,6 +400,10 @@ void CaptureTable::apply_state(Generation& generation, GenerationState state) {
   if (new_state.header.path != old_state.header.path ||
       new_state.is_in_spool != old_state.is_in_spool)
     generation.path_time = now;
+  // The state must have this before the generation's capture is gone.
+  if (new_state.header.is_complete && !old_state.header.is_complete && new_state.source &&
+      generation.is_rotated())
+    cover_copies_of_generation(generation);
   generation.error_time = new_state.error ? std::min(generation.error_time, now) : kNever;
   if (new_state.is_verified != old_state.is_verified || !new_state.source)
     generation.notify_transfer();

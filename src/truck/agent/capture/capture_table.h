@@ -111,6 +111,11 @@ class CaptureTable final : public Task {
   // Raises CopyCoverage::covered_time_ns to `time_ns`.
   void cover_copies(const std::string& name, std::int64_t time_ns,
                     std::optional<bool> may_miss_copies = {});
+  void handle_unread_generation(const CaptureHeader& header);
+  // Precondition: `searching_names_` lacks the generation's name.
+  void run_search_job(Generation& generation,
+                      void (LogReader::*search)(const CaptureSettings&, const CopyScope&),
+                      std::function<void()> completion);
   void cover_copies_of_generation(const Generation& generation);
   [[nodiscard]] bool has_bytes_at_name(const std::string& name) const;
   // Call it after each read.
@@ -148,6 +153,8 @@ class CaptureTable final : public Task {
   std::list<RetainedLog> retained_logs_;
   std::map<std::string, FileStat> retained_stats_;  // By path. Also of the logs without a watch.
   std::set<std::string> unsearched_names_;
+  std::set<std::string> searching_names_;
+  TakenCopies taken_copies_ = std::make_shared<std::set<TakenCopy>>();
   StateStore::SyncRequest coverage_sync_;
   std::shared_ptr<CaptureJournal> journal_ = std::make_shared<CaptureJournal>();
   std::vector<std::string> erased_paths_;  // Of empty captures that could not be unlinked.

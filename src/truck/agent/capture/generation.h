@@ -22,7 +22,6 @@ struct Generation {
   bool is_durable = false;         // The last sync has succeeded.
   bool is_opening = false;         // Its source has never been open.
   bool is_busy = false;            // A job uses `reader`.
-  bool is_searching = false;       // That job searches for the files between two renames.
   bool is_removed = false;
   bool is_superseded = false;     // CaptureFile::mark_superseded() has returned.
   bool is_superseding = false;    // A job calls it for earlier generations.
@@ -38,7 +37,8 @@ struct Generation {
   // Of the files at its name, itself included, until a later generation has opened its source.
   std::uint64_t rename_count = 0;
   bool counts_renames = true;
-  std::optional<bool> has_bytes_at_name;  // Its source is the log, and not empty. Set by each read.
+  std::optional<bool> has_bytes_at_name;  // Its source is the log, is not empty, and is not
+                                          // finished. Set by each read.
   Generation* parent = nullptr;
   Generation* gap_record = nullptr;
 

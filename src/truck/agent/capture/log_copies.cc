@@ -38,7 +38,9 @@ bool is_prefix_of_source(const OutsideCopy& copy, SpoolFile& source) {
 bool is_copy_of_successor(const OutsideCopy& copy, const CopyScope::Successor& successor) {
   if (copy.modification_time_ns < successor.first_modification_time_ns) return false;
   // A source that has only the log's header is a prefix of every earlier generation's copy.
-  if (successor.source) return is_prefix_of_source(copy, *successor.source);
+  // After a suspension, the successor may not yet have noticed a truncation of its source.
+  if (successor.source && is_prefix_of_source(copy, *successor.source)) return true;
+  if (successor.source && is_prefix_of_source({successor.file}, *successor.source)) return false;
   Buffer bytes(kChunkSize);
   const Expected<std::size_t> size = successor.file->read(0, bytes);
   if (!size || *size == 0) return false;
@@ -91,7 +93,7 @@ std::optional<Comparison> LogReader::search_outside_copies(const CaptureSettings
         own_copy = *comparison;
         own_directory = copy.directory;
         for (const OutsideCopy& other : simultaneous_copies) {
-          if (other.directory == own_directory) add_unread_generation(other);
+          if (other.directory == own_directory) add_unread_generation(other, scope);
         }
         return header_.has_outside_copy;
       }
@@ -104,7 +106,7 @@ std::optional<Comparison> LogReader::search_outside_copies(const CaptureSettings
     }
     if (copy.directory == own_directory ||
         ((is_empty || copy.is_configured) && copy.modification_time_ns >= min_unread_time_ns)) {
-      add_unread_generation(copy);
+      add_unread_generation(copy, scope);
     } else if (!is_empty && !own_copy) {
       simultaneous_copies.push_back(copy);
     }
@@ -147,7 +149,7 @@ void LogReader::add_unknown_copies(const CaptureSettings& settings, const CopySc
         const auto has_copy = [&](const auto& file) { return is_prefix_of_source(copy, *file); };
         if (copy.modification_time_ns > header_.stat.modification_time_ns &&
             std::ranges::none_of(known_files, has_copy))
-          add_unread_generation(copy);
+          add_unread_generation(copy, scope);
         return false;
       });
 }
@@ -160,9 +162,10 @@ void LogReader::attach_outside_copy(const CaptureSettings& settings, const CopyS
 }
 
 // The generation continues, so its header must keep a later search from repeating this one.
-void LogReader::add_missed_generations(const CaptureSettings& settings, CopyScope scope) {
-  scope.source_stat = state_.version.stat;
-  search_outside_copies(settings, scope);
+void LogReader::add_missed_generations(const CaptureSettings& settings, const CopyScope& scope) {
+  CopyScope source_scope = scope;
+  source_scope.source_stat = state_.version.stat;
+  search_outside_copies(settings, source_scope);
   for (const GenerationState& unread : unread_generations_) {
     header_.covered_copy_time_ns =
         std::max(header_.covered_copy_time_ns, unread.header.stat.modification_time_ns);
@@ -172,11 +175,14 @@ void LogReader::add_missed_generations(const CaptureSettings& settings, CopyScop
 
 // The generation has only the hash of `copy`, by which its own search finds that file again. It is
 // durable before this generation changes, and a search that a crash repeats derives the same id.
-void LogReader::add_unread_generation(const OutsideCopy& copy) {
+void LogReader::add_unread_generation(const OutsideCopy& copy, const CopyScope& scope) {
   if (header_.covered_copy_time_ns != 0 &&
       copy.modification_time_ns <= header_.covered_copy_time_ns)
     return;
   const std::uint64_t size = copy.file->read_stat().value_or(FileStat{}).size;
+  if (scope.taken_copies &&
+      scope.taken_copies->contains({copy.modification_time_ns, size, header_.get_log_name()}))
+    return;
   const auto hash_state =
       hash_range({copy.file, settings_.captures->watch_log(copy.file)}, 0, size);
   if (size == 0 || !hash_state) return;

@@ -3,6 +3,7 @@
 #pragma once
 
 #include <limits>
+#include <tuple>
 #include <utility>
 #include <vector>
 
@@ -76,6 +77,10 @@ struct Comparison {
   LogSource source;
 };
 
+// The modification time, the size and the log of a copy that has become a generation.
+using TakenCopy = std::tuple<std::int64_t, std::uint64_t, std::string>;
+using TakenCopies = std::shared_ptr<const std::set<TakenCopy>>;
+
 struct CopyScope {
   // A later generation of the same log, which the agent has read.
   struct Successor {
@@ -88,6 +93,7 @@ struct CopyScope {
   std::vector<Successor> successors;
   FileStat source_stat;  // Of the log itself, if a rotation has moved it among the copies.
   std::shared_ptr<CopyListing> listing = std::make_shared<CopyListing>();
+  TakenCopies taken_copies;  // May be null.
 };
 
 bool is_zero(Bytes bytes);
@@ -121,7 +127,7 @@ class LogReader {
   void add_unknown_copies(const CaptureSettings& settings, const CopyScope& scope,
                           const std::vector<std::shared_ptr<SpoolFile>>& known_files);
   // For a source that has left the spool, after further files were renamed from the log's name.
-  void add_missed_generations(const CaptureSettings& settings, CopyScope scope);
+  void add_missed_generations(const CaptureSettings& settings, const CopyScope& scope);
 
   // The source starts another generation, or else it may continue this one later.
   void release_source();
@@ -157,7 +163,7 @@ class LogReader {
   Expected<> open_source(const CaptureSettings& settings, const ReadRequest& request);
   Expected<> find_path(SpoolFileSystem& spool, const std::string& other_path);
   void attach_outside_copy(const CaptureSettings& settings, const CopyScope& scope);
-  void add_unread_generation(const OutsideCopy& copy);
+  void add_unread_generation(const OutsideCopy& copy, const CopyScope& scope);
   Expected<> update_content(const CaptureSettings& settings, const ReadRequest& request);
   [[nodiscard]] CaptureSpace read_capture_space() const;
   // Returns the number of bytes that may still be captured.

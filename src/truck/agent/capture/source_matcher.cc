@@ -121,7 +121,8 @@ void match_last_source(const MatchJob& job, const std::shared_ptr<LogReader>& re
       (header.stat.size == 0 && is_modified) ||
       (match.candidate.is_recovered &&
        match.candidate.file->read_usage().value_or(FileUsage{}).is_linked);
-  const CopyScope scope{job.log_names, {}, match.candidate.stat, job.copy_listing};
+  const CopyScope scope{
+      job.log_names, {}, match.candidate.stat, job.copy_listing, job.taken_copies};
   const bool was_at_name = header.path == header.name && header.moved_path.empty();
   if (may_hide_rotations && was_at_name) reader->search_outside_copies(settings, scope);
   const auto comparison = reader->compare_file(settings, match.candidate.file);

@@ -52,6 +52,7 @@ struct MatchJob {
   std::vector<GenerationState> open_generations;
   std::set<std::string> log_names;  // Of all generations.
   std::shared_ptr<CopyListing> copy_listing = std::make_shared<CopyListing>();
+  TakenCopies taken_copies;
   bool matches_copies = false;  // Every last source that is in the spool has been observed.
 
   // Blocks. The result is in the order of `candidates`.

@@ -401,5 +401,34 @@ TEST_P(SuspendedAgentTest, KillBeforeTheSearchLosesNoGeneration) {
   expect_unread_copies({"second"});
 }
 
+TEST_F(UnreadCopyTest, KillAfterTheDeletionOfASavedLogHidesNoRotation) {
+  start_agent();
+  run_until_removed("engine.log");
+  run_agent(20ms);
+  stop_agent();
+  near_.write_file("old/engine.log.1", "second");
+  last_write_time(near_.directory / "old/engine.log.1", std::chrono::file_clock::now() + 1s);
+  expect_unread_copies({"second"});
+}
+
+TEST_F(UnreadCopyTest, TwoGenerationsThatEndTogetherTakeEachCopyOnce) {
+  const auto truncate_log = [&, time = std::chrono::file_clock::now()](
+                                int index, const std::string& next_content) {
+    const auto path = near_.directory / fmt::format("old/engine.log.{}", 9 - index);
+    near_.write_file(path.lexically_relative(near_.directory), read_file(path_, kKibibyte).value());
+    last_write_time(path, time + index * 1s);
+    spool_.write_file("engine.log", next_content);
+  };
+  start_agent();
+  run_agent(1s);
+  truncate_log(1, "second");
+  run_agent(2900ms);
+  truncate_log(2, "third");
+  truncate_log(3, "latest");
+  run_until(get_time() + 1s);
+  run_agent(1min);
+  expect_unread_copies({"third"});
+}
+
 }  // namespace
 }  // namespace haul::agent
