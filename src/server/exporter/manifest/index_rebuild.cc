@@ -112,7 +112,7 @@ void IndexRebuild::run_step() {
 void IndexRebuild::restore_checkpoints() {
   read_checkpoints(
       context_, pass_->checkpoints,
-      context_.defer_callback([this](Expected<Checkpoints> checkpoints) {
+      context_.defer_callback([this](const Expected<Checkpoints>& checkpoints) {
         if (!checkpoints) return handle_failure(checkpoints.error());
         for (const auto& [key, checkpoint] : *checkpoints) {
           if (checkpoint) continue;
@@ -120,12 +120,12 @@ void IndexRebuild::restore_checkpoints() {
               {ErrorCause::kDamaged,
                fmt::format("checkpoint {} is damaged; restore it, or delete it", key)});
         }
-        check_later_manifests(std::move(*checkpoints));
+        check_later_manifests(*checkpoints);
       }));
 }
 
 // The horizon hides the earlier manifests of their entries. See models/checkpoint.m.
-void IndexRebuild::check_later_manifests(Checkpoints checkpoints) {
+void IndexRebuild::check_later_manifests(const Checkpoints& checkpoints) {
   catalog::ManifestCursors cursors = compute_horizon(checkpoints);
   raise_cursors(cursors, pass_->end_cursors);
   std::vector<std::string> keys;
@@ -137,7 +137,8 @@ void IndexRebuild::check_later_manifests(Checkpoints checkpoints) {
   }
   const auto check_manifest = [this, keys](std::size_t index, const Callback<>& callback) {
     check_existence(
-        *context_.target, keys[index], [this, key = keys[index], callback](Expected<bool> exists) {
+        *context_.target, keys[index],
+        [this, key = keys[index], callback](const Expected<bool>& exists) {
           if (exists != false) return callback(get_outcome(exists));
           callback(make_error(
               ErrorCause::kDamaged,

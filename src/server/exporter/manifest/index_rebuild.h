@@ -55,7 +55,7 @@ class IndexRebuild final : public Task {
   [[nodiscard]] Pass plan_pass(catalog::RestoreScope scope) const;
   void run_step();
   void restore_checkpoints();
-  void check_later_manifests(Checkpoints checkpoints);
+  void check_later_manifests(const Checkpoints& checkpoints);
   void search_roots(Checkpoints checkpoints);
   void check_abandoned_upgrade(Callback<> callback);
   void restore_roots(Checkpoints checkpoints, const std::vector<TruckRoot>& latest_roots);
