@@ -3,7 +3,8 @@
 import http.server
 import threading
 
-from test_expected_failures import check_promise, expect_failure
+import pytest
+
 from test_object_lock import LockedTier
 
 
@@ -27,7 +28,7 @@ def start_gateway(testbed, status_code):
     return f"127.0.0.1:{server.server_port}"
 
 
-@expect_failure()
+@pytest.mark.parametrize("has_trigger", [False, True])
 def test_locked_version_stays_after_a_gateway_error(testbed, s3, has_trigger):
     """X15: a response without an S3 error code does not show that the bucket has no locks."""
     locked = LockedTier(testbed, s3)
@@ -44,4 +45,4 @@ def test_locked_version_stays_after_a_gateway_error(testbed, s3, has_trigger):
     locked.proxy.is_denied = route_request
     result = locked.remove_upload(upload)
     assert result.returncode != 0 and not gateway_addresses, result.stderr
-    check_promise(locked.get_exit_code(upload) != 3, result.stderr)
+    assert locked.get_exit_code(upload) != 3, result.stderr

@@ -14,7 +14,7 @@ from harness.export_checks import (check_downloads, check_target, export_files, 
                                    wait_for_eviction, write_files)
 from harness.export_targets import BUCKET, SeaweedTarget, WebhookReceiver
 from harness.ingest_tier import IngestTier
-from harness.s3_stub import S3Stub, StoredObject, make_error
+from harness.s3_stub import Response, S3Stub, StoredObject, make_error
 
 
 @pytest.fixture
@@ -105,6 +105,16 @@ def test_get_outlasts_three_seconds_of_throttling(testbed, stub, status, code):
     stub.intercept_request = lambda request: (
         make_error(status, code) if time.monotonic() < end_time else None)
     check_downloads(tier.servers[0], files)
+
+
+def test_an_error_names_the_region_of_the_bucket(testbed, stub):
+    stub.intercept_request = lambda request: Response(
+        301, b"<Error><Code>PermanentRedirect</Code><Endpoint>eu.example</Endpoint></Error>",
+        {"x-amz-bucket-region": "eu-west-3"})
+    tier = IngestTier(testbed, "")
+    tier.restart_with_config(stub.get_config())
+    tier.wait_for_warning("region is 'eu-west-3'")
+    tier.wait_for_warning("host is 'eu.example'")
 
 
 def test_reads_rotated_secret_files_without_a_signal(testbed, stub):

@@ -1,13 +1,11 @@
-# On SeaweedFS, `erase --dry-run` calls every unlocked object's lock unknown (open)
+# On SeaweedFS, `erase --dry-run` called every unlocked object's lock unknown
 
 **Found by** an independent test of the connectors.
 
-**How it shows.** On a SeaweedFS bucket with Object Lock, every unlocked version is reported as "may be locked: the archive denies reading
-locks", although the credentials may read them. MinIO gives the right answer.
+**How it showed.** Every unlocked version was reported as "may be locked", although the credentials may read locks.
 
-**Cause.** Probably `parse_lock()` (`src/server/exporter/io/s3_locks.cc:49`), which accepts only the codes `NoSuch*` and `InvalidRequest` as
-the absence of a lock.
+**Cause.** SeaweedFS answers `ObjectLockConfigurationNotFoundError` for an object without retention.
 
-**Test.** `test_dry_run_knows_that_an_object_has_no_lock` in `tests/test_seaweedfs_lock_report.py`, an expected failure.
+**Fix.** That code counts as the absence of a lock.
 
-Open.
+**Test.** `test_dry_run_knows_that_an_object_has_no_lock` in `tests/test_seaweedfs_lock_report.py`.

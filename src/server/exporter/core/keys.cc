@@ -111,6 +111,10 @@ std::optional<catalog::ClusterId> parse_cluster_id(std::string_view hexadecimal_
   return id;
 }
 
+KeyLayout KeyLayout::make_former_layout() const {
+  return {cluster_id, is_owner, kMaxFileNameLength};
+}
+
 std::string KeyLayout::get_root() const {
   return is_owner ? "" : fmt::format("{}{}/", kClusterDirectory, to_hex(cluster_id));
 }
@@ -147,13 +151,14 @@ std::string KeyLayout::get_superseded_prefix() const {
 
 std::string KeyLayout::make_content_key(const upload::VersionKey& key,
                                         const Sha256Digest& sha256) const {
-  return get_root() + make_labelled_path(key, to_hex(sha256), 0);
+  return get_root() +
+         make_labelled_path(key, to_hex(sha256), kMaxFileNameLength - max_object_name_length);
 }
 
 std::string KeyLayout::make_attempt_key(const upload::VersionKey& key, const Sha256Digest& sha256,
                                         upload::Ordinal ordinal) const {
   const auto label = fmt::format("{}.{}-{}", to_hex(sha256), to_hex(key.upload_id), ordinal.value);
-  return get_root() + make_labelled_path(key, label, 0);
+  return get_root() + make_labelled_path(key, label, kMaxFileNameLength - max_object_name_length);
 }
 
 std::string KeyLayout::make_partial_prefix(const catalog::Version& version) const {

@@ -23,6 +23,11 @@ std::optional<catalog::ClusterId> parse_cluster_id(std::string_view hexadecimal_
 struct KeyLayout {
   catalog::ClusterId cluster_id{};
   bool is_owner = true;
+  // Of the last component of a complete object's key. SeaweedFS appends ".versions" to it.
+  std::size_t max_object_name_length = 246;
+
+  // Releases up to 0.3.0 hashed only longer names.
+  [[nodiscard]] KeyLayout make_former_layout() const;
 
   // Empty for the owner, and otherwise .clusters/CLUSTER_ID/.
   [[nodiscard]] std::string get_root() const;

@@ -25,7 +25,10 @@ TEST(KeysTest, KeepsTheExtensionOfEveryNonAsciiName) {
     stem += "ж";
     const std::string key = KeyLayout().make_content_key({"t", stem + ".mp4"}, {});
     EXPECT_TRUE(key.ends_with(".mp4")) << key;
-    EXPECT_EQ(key.starts_with("t/%D0%B6"), letter_count <= 31) << key;
+    EXPECT_EQ(key.starts_with("t/%D0%B6"), letter_count <= 29) << key;
+    const std::string former_key =
+        KeyLayout().make_former_layout().make_content_key({"t", stem + ".mp4"}, {});
+    EXPECT_EQ(former_key.starts_with("t/%D0%B6"), letter_count <= 31) << former_key;
   }
 }
 

@@ -71,6 +71,12 @@ void RetryingTarget::abort_multipart(MultipartUpload upload, Callback<> callback
                      std::move(callback), kTryCount);
 }
 
+void RetryingTarget::list_uploads(const std::string& key,
+                                  const Callback<std::vector<std::string>>& callback) {
+  send_request<std::vector<std::string>>(std::bind_front(&Target::list_uploads, &target_, key),
+                                         callback, kTryCount);
+}
+
 void RetryingTarget::head_object(std::string key, Callback<ObjectInfo> callback) {
   send_request<ObjectInfo>(std::bind_front(&Target::head_object, &target_, std::move(key)),
                            std::move(callback), kTryCount);

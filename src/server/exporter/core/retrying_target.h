@@ -19,6 +19,9 @@ class RetryingTarget final : public Target, public Task {
   void complete_multipart(MultipartUpload upload, std::vector<UploadedPart> parts,
                           Callback<WriteResult> callback) override;
   void abort_multipart(MultipartUpload upload, Callback<> callback) override;
+  [[nodiscard]] bool may_share_parts() const override { return target_.may_share_parts(); }
+  void list_uploads(const std::string& key,
+                    const Callback<std::vector<std::string>>& callback) override;
   void head_object(std::string key, Callback<ObjectInfo> callback) override;
   void get_observed_object(std::string key, std::uint64_t offset, std::size_t length,
                            const ProgressObserver& observer,

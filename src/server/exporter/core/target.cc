@@ -16,4 +16,21 @@ void check_existence(Target& target, std::string key, Callback<bool> callback) {
                      });
 }
 
+// The ETag of a multipart object ends with "-" and the number of parts.
+bool may_share_parts(const Target& target, std::string_view tag) {
+  return target.may_share_parts() && tag.find('-') != std::string_view::npos;
+}
+
+Callback<> classify_refusal(Target& target, std::string key, Callback<> callback) {
+  return [&target, key = std::move(key), callback = std::move(callback)](const Expected<>& result) {
+    if (result || result.error().cause != ErrorCause::kPermissionDenied) return callback(result);
+    target.check_lock(key, [result, callback](const Expected<catalog::LockStatus>& status) {
+      if (!status) return callback(make_unexpected(status.error()));
+      if (status == catalog::LockStatus::kLocked || status == catalog::LockStatus::kUnknown)
+        return callback(result);
+      callback(make_error(ErrorCause::kFailed, "{}", result.error().message));
+    });
+  };
+}
+
 }  // namespace haul::exporter

@@ -30,7 +30,8 @@ struct Payload {
 
 struct ObjectInfo {
   std::uint64_t size = 0;
-  std::string tag;  // Such as the ETag: a write of other bytes changes it. Never empty.
+  std::string tag;       // Such as the ETag: a write of other bytes changes it. Never empty.
+  bool is_cold = false;  // By head_object(): a read fails until an operator restores the object.
 };
 
 struct ObjectRange {
@@ -68,7 +69,7 @@ struct UploadedPart {
 };
 
 struct KeyPage {
-  std::vector<std::string> keys;  // In byte order.
+  std::vector<std::string> keys;  // In the target's order; see Target::list_objects().
   bool is_truncated = false;      // Then `keys` is not empty.
   std::vector<ObjectInfo> infos;  // Of each key, or empty if the listing has none.
 };
@@ -91,6 +92,14 @@ class Target {
   virtual void complete_multipart(MultipartUpload upload, std::vector<UploadedPart> parts,
                                   Callback<WriteResult> callback) = 0;
   virtual void abort_multipart(MultipartUpload upload, Callback<> callback) = 0;
+  // An interrupted completion may create the object and leave its upload open. An abort then
+  // destroys the object, which stays readable for a while. See journal/shared_parts.md.
+  [[nodiscard]] virtual bool may_share_parts() const { return false; }
+  // The ids of the open uploads of `key`. Precondition: may_share_parts() has been true.
+  virtual void list_uploads(const std::string& /*key*/,
+                            const Callback<std::vector<std::string>>& callback) {
+    callback(std::vector<std::string>());
+  }
 
   virtual void head_object(std::string key, Callback<ObjectInfo> callback) = 0;
   // Returns `length` bytes at `offset`, or fewer if the object ends. Fails with
@@ -118,7 +127,9 @@ class Target {
                           const Callback<catalog::LockStatus>& callback) {
     callback(catalog::LockStatus::kUnsupported);
   }
-  // The keys that start with `prefix` and are greater than `after`.
+  // The keys that start with `prefix` and follow `after`. Only those below .haul/ are in byte
+  // order. For others, only the last key of a page continues a listing without omissions, and a
+  // key may be repeated.
   virtual void list_objects(std::string prefix, std::string after, Callback<KeyPage> callback) = 0;
   // As list_objects(), for a caller that needs one key. A whole page can take S3 seconds.
   virtual void list_first_object(std::string prefix, std::string after,
@@ -141,5 +152,12 @@ class Target {
 
 // As Target::head_object(), but a missing object is no error.
 void check_existence(Target& target, std::string key, Callback<bool> callback);
+
+// The object with `tag` may share its bytes with an open upload. See Target::may_share_parts().
+bool may_share_parts(const Target& target, std::string_view tag);
+
+// For the outcome of a deletion of `key`. ErrorCause::kPermissionDenied remains only if the object
+// is, or may be, locked: any other refusal becomes ErrorCause::kFailed.
+Callback<> classify_refusal(Target& target, std::string key, Callback<> callback);
 
 }  // namespace haul::exporter

@@ -216,14 +216,15 @@ DeletionPlan plan_deletion(const KeyLayout& layout, const CommittedVersion& comm
     if (list_key && !keeps_unrecorded && !has_migrated_attempt(state)) add_key(*list_key, false);
   }
   plan.deleted_keys.insert(findings.intent_keys.begin(), findings.intent_keys.end());
-  if (state.seal) {
+  for (const KeyLayout& spelling : {layout, layout.make_former_layout()}) {
+    if (!state.seal) break;
     for (const storage::Completion& completion : state.completions) {
       if (!may_delete_objects(state, completion.attempt)) continue;
-      add_key(layout.make_attempt_key(key, state.seal->sha256, completion.attempt.ordinal),
+      add_key(spelling.make_attempt_key(key, state.seal->sha256, completion.attempt.ordinal),
               completion.attempt <= state.kept_attempt);
     }
-    plan_content_key(layout.make_content_key(key, state.seal->sha256), committed, keeps_unrecorded,
-                     plan);
+    plan_content_key(spelling.make_content_key(key, state.seal->sha256), committed,
+                     keeps_unrecorded, plan);
   }
   // An attempt that an earlier intent did not precede may have become the owner of any such key.
   for (const ExportRecord& object : state.exports) {

@@ -1,8 +1,11 @@
 #include "server/exporter/io/http_transfer.h"
 
 #include <absl/strings/ascii.h>
+#include <absl/time/clock.h>
 #include <netinet/in.h>
 #include <netinet/tcp.h>
+
+#include "server/exporter/io/s3_signature.h"
 
 namespace haul::exporter {
 namespace {
@@ -26,7 +29,8 @@ HttpTransfer::HttpTransfer(HttpRequest request, Buffer response_body,
     : request_(std::move(request)),
       send_observer_(std::move(send_observer)),
       response_{.body = std::move(response_body)} {
-  handle_.set_headers(request_.headers);
+  // A signature expires, so it is computed after the wait for the UploadWindow.
+  handle_.set_headers(request_.signer ? sign_headers(request_, absl::Now()) : request_.headers);
   handle_.set_option(CURLOPT_URL, request_.url.c_str());
   // HTTP/2 would put all transfers on one TCP connection.
   handle_.set_option(CURLOPT_HTTP_VERSION, CURL_HTTP_VERSION_1_1);
@@ -49,11 +53,6 @@ HttpTransfer::HttpTransfer(HttpRequest request, Buffer response_body,
   handle_.set_authority_file(request_.ca_file);
   if (request_.method == "HEAD") handle_.set_option(CURLOPT_NOBODY, 1L);
   if (request_.method == "PUT" || request_.method == "POST") set_body_options();
-  if (const std::optional<RequestSigner>& signer = request_.signer) {
-    handle_.set_option(CURLOPT_AWS_SIGV4, ("aws:amz:" + signer->region + ":s3").c_str());
-    handle_.set_option(CURLOPT_USERNAME, signer->access_key_id.c_str());
-    handle_.set_option(CURLOPT_PASSWORD, signer->secret_access_key.c_str());
-  }
 }
 
 // CURLOPT_UPLOAD would wait a round trip for "100 Continue" even before a small body.

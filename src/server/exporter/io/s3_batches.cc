@@ -35,9 +35,18 @@ std::string find_common_prefix(const std::vector<Request>& requests) {
   return {first.begin(), std::ranges::mismatch(first, requests.back().key).in1};
 }
 
-// A listing of `prefix` that starts after the result includes `key`.
+// A listing of `prefix` that starts after the result includes `key`. SeaweedFS skips a directory
+// whose name is the marker.
 std::string make_start_marker(const std::string& prefix, const std::string& key) {
-  return key.size() > prefix.size() + 1 ? key.substr(0, key.size() - 1) : "";
+  const std::size_t omitted_length = key.ends_with('/') ? 2 : 1;
+  return key.size() > prefix.size() + omitted_length ? key.substr(0, key.size() - omitted_length)
+                                                     : "";
+}
+
+// A listing that starts after `marker` reaches `key`.
+bool follows_marker(std::string_view key, std::string_view marker) {
+  return (key.starts_with(marker) && !key.substr(marker.size()).starts_with('/')) ||
+         precedes_in_any_order(marker, key);
 }
 
 std::string compute_content_md5(Bytes content) {
@@ -50,6 +59,12 @@ std::string compute_content_md5(Bytes content) {
 }
 
 }  // namespace
+
+bool precedes_in_any_order(std::string_view first, std::string_view second) {
+  const auto [first_byte, second_byte] = std::ranges::mismatch(first, second);
+  return first_byte != first.end() && second_byte != second.end() && *second_byte != '/' &&
+         first < second;
+}
 
 template <typename Value>
 void RequestBatcher<Value>::add_request(KeyRequest<Value> request) {
@@ -131,10 +146,8 @@ class S3Batches::Deletion : public std::enable_shared_from_this<Deletion> {
     const std::string prefix = find_common_prefix(requests_);
     S3Request request{.query = {{"prefix", client_.get_prefix() + prefix}, {"versions", ""}},
                       .http = {.method = "GET"}};
-    if (const std::string marker = make_start_marker(prefix, requests_[index].key);
-        !marker.empty()) {
-      request.query["key-marker"] = client_.get_prefix() + marker;
-    }
+    marker_ = make_start_marker(prefix, requests_[index].key);
+    if (!marker_.empty()) request.query["key-marker"] = client_.get_prefix() + marker_;
     client_.send_removal_request(
         std::move(request), std::bind_front(&Deletion::handle_versions, shared_from_this(), index));
   }
@@ -162,8 +175,10 @@ class S3Batches::Deletion : public std::enable_shared_from_this<Deletion> {
     const std::size_t first_index = index;
     for (; index < requests_.size(); ++index) {
       const std::string key = get_full_key(requests_[index]);
-      const bool is_covered = !is_truncated || key < last_key;
-      if (!is_covered && index > first_index) break;
+      const bool is_beyond_page =
+          (is_truncated && key >= last_key) || !follows_marker(requests_[index].key, marker_);
+      if (is_beyond_page && index > first_index) break;
+      const bool is_covered = !is_truncated || precedes_in_any_order(key, last_key);
       const std::vector<pugi::xml_node>& nodes = versions[key];
       if (is_covered && nodes.empty()) continue;
       if (!is_covered || lacks_versioning_ || nodes.size() > 1) {
@@ -227,6 +242,7 @@ class S3Batches::Deletion : public std::enable_shared_from_this<Deletion> {
   S3Client& client_;
   const RequestBatcher<void>::Requests requests_;
   const bool lacks_versioning_;
+  std::string marker_;  // Of the running listing.
   // Both by the full key.
   std::map<std::string, std::string> deleted_ids_;  // Until the response confirms each.
   std::set<std::string> unusual_keys_;
@@ -256,13 +272,15 @@ void S3Batches::list_range(RequestBatcher<KeyPage>::Requests requests) {
   const std::string prefix = find_common_prefix(requests);
   const std::string marker = make_start_marker(prefix, requests.front().key);
   list_objects_(
-      prefix, marker, [this, requests = std::move(requests)](const Expected<KeyPage>& page) {
+      prefix, marker, [this, marker, requests = std::move(requests)](Expected<KeyPage> page) {
+        const std::string last_key = page && page->is_truncated ? page->keys.back() : "";
+        if (page) std::ranges::sort(page->keys);
         RequestBatcher<KeyPage>::Requests unanswered;
         for (const auto& [key, callback] : requests) {
           if (!page) {
             callback(page);
-          } else if (page->is_truncated &&
-                     (page->keys.back() < key || page->keys.back().starts_with(key))) {
+          } else if (!follows_marker(key, marker) ||
+                     (page->is_truncated && !precedes_in_any_order(key, last_key))) {
             unanswered.push_back({key, callback});
           } else {
             const auto first = std::ranges::lower_bound(page->keys, key);

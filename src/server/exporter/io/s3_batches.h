@@ -43,6 +43,10 @@ class RequestBatcher {
   std::shared_ptr<bool> lifetime_token_ = std::make_shared<bool>();
 };
 
+// Both in byte order and in that of SeaweedFS, which lists a directory by the names of its entries:
+// "a/1" precedes "a-b/1" there. So do all keys that start with `first`.
+bool precedes_in_any_order(std::string_view first, std::string_view second);
+
 class S3Batches {
  public:
   using Lister =

@@ -23,7 +23,8 @@ bool is_credential_error(const std::string& code) {
 }
 
 // `code` is from "Error responses" in the Amazon S3 API Reference.
-ErrorCause classify_error(const HttpResponse& response, const std::string& code) {
+ErrorCause classify_error(const HttpResponse& response, const std::string& code,
+                          const std::string& method) {
   static const std::map<std::string, ErrorCause> kCauses = {
       {"BadDigest", ErrorCause::kIo},
       {"ConditionalRequestConflict", ErrorCause::kUnavailable},
@@ -47,6 +48,8 @@ ErrorCause classify_error(const HttpResponse& response, const std::string& code)
       {"XMinioStorageFull", ErrorCause::kNoSpace}};
   if (const auto cause = kCauses.find(code); cause != kCauses.end()) return cause->second;
   if (response.status == 429) return ErrorCause::kOverloaded;
+  // A reverse proxy without a backend. The response to HEAD has no body in any case.
+  if (response.status == 404 && code.empty() && method != "HEAD") return ErrorCause::kUnavailable;
   if (response.is_success() || response.is_temporary_failure()) return ErrorCause::kUnavailable;
   return response.status == 403 ? ErrorCause::kPermissionDenied : ErrorCause::kFailed;
 }
@@ -70,6 +73,18 @@ std::string suggest_correction(const HttpResponse& response, const std::string& 
     return fmt::format("; check {}", subject->second);
   }
   return response.status / 100 == 3 ? "; check `endpoint` and `region`" : "";
+}
+
+// Amazon S3 names these in an error for a bucket of another region. Empty, or starts with " ".
+std::string describe_bucket_location(const HttpResponse& response, const std::string& region) {
+  std::string actual_region = response.get_header("x-amz-bucket-region");
+  if (actual_region.empty()) actual_region = find_xml_value(response.body, "Region");
+  const std::string endpoint = find_xml_value(response.body, "Endpoint");
+  std::string text;
+  if (!actual_region.empty() && actual_region != region)
+    text += fmt::format(" (the bucket's region is '{}')", actual_region);
+  if (!endpoint.empty()) text += fmt::format(" (the bucket's host is '{}')", endpoint);
+  return text;
 }
 
 std::string encode_url_value(std::string_view value) { return escape_bytes(value, "-._~"); }
@@ -102,6 +117,11 @@ std::string find_xml_value(Bytes xml, const char* name) {
   pugi::xml_document document;
   document.load_buffer(xml.data(), xml.size());
   return document.document_element().child_value(name);
+}
+
+std::string find_xml_root_name(Bytes xml) {
+  pugi::xml_document document;
+  return document.load_buffer(xml.data(), xml.size()) ? document.document_element().name() : "";
 }
 
 S3Client::S3Client(runtime::EventLoop& loop, S3Config config)
@@ -180,7 +200,6 @@ void S3Client::send_attempt(S3Request request, Callback<HttpResponse> callback) 
   });
 }
 
-// libcurl 7.88 signs the query as given, so it must be canonical: sorted, encoded, with every "=".
 HttpRequest S3Client::sign_request(S3Request request, const S3Credentials& credentials) const {
   HttpRequest http = std::move(request.http);
   const std::string path = request.key.empty() ? "" : config_.prefix + request.key;
@@ -203,6 +222,7 @@ HttpRequest S3Client::sign_request(S3Request request, const S3Credentials& crede
 
 Expected<> S3Client::check_response(const HttpResponse& response, const S3Request& request,
                                     const S3Credentials& credentials) {
+  if (response.is_success()) server_name_ = response.get_header("server");
   // CompleteMultipartUpload, a POST, can report an error in the body of a 200 response.
   if (response.status == 412 || (response.is_success() && request.http.method != "POST")) return {};
   const std::string code = find_xml_value(response.body, "Code");
@@ -216,11 +236,12 @@ Expected<> S3Client::check_response(const HttpResponse& response, const S3Reques
         "HTTP {} NoSuchKey for the bucket itself; `endpoint` must not contain a bucket's name",
         response.status);
   }
-  const std::string text = code + " " + find_xml_value(response.body, "Message");
-  return make_error(may_refresh ? ErrorCause::kUnavailable : classify_error(response, code),
-                    "HTTP {} {}{}", response.status,
-                    escape_unprintable(text.substr(0, kMaxErrorTextLength)),
-                    suggest_correction(response, code));
+  const std::string text = code + " " + find_xml_value(response.body, "Message") +
+                           describe_bucket_location(response, config_.region);
+  return make_error(
+      may_refresh ? ErrorCause::kUnavailable : classify_error(response, code, request.http.method),
+      "HTTP {} {}{}", response.status, escape_unprintable(text.substr(0, kMaxErrorTextLength)),
+      suggest_correction(response, code));
 }
 
 }  // namespace haul::exporter

@@ -29,6 +29,8 @@ class S3Client {
   void send_removal_request(S3Request request, Callback<HttpResponse> callback);
   // Empty, or ends with "/".
   [[nodiscard]] const std::string& get_prefix() const { return config_.prefix; }
+  // The Server header of the latest successful response.
+  [[nodiscard]] const std::string& get_server_name() const { return server_name_; }
 
  private:
   void start_removal_requests();
@@ -42,6 +44,7 @@ class S3Client {
   HttpClient http_;
   std::deque<std::pair<S3Request, Callback<HttpResponse>>> waiting_removal_requests_;
   std::size_t running_removal_count_ = 0;
+  std::string server_name_;
 };
 
 // The start of the keys that requests with the configured `prefix` reach: empty, or ending with
@@ -50,5 +53,7 @@ std::string normalize_prefix(std::string prefix);
 
 // The text of `name`, a child of the root element; empty if absent.
 std::string find_xml_value(Bytes xml, const char* name);
+// Empty unless `xml` is well-formed.
+std::string find_xml_root_name(Bytes xml);
 
 }  // namespace haul::exporter

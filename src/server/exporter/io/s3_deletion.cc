@@ -1,8 +1,8 @@
 #include "server/exporter/io/s3_deletion.h"
 
 #include <deque>
-#include <pugixml.hpp>
 
+#include "server/exporter/io/s3_uploads.h"
 #include "server/exporter/io/s3_versions.h"
 
 namespace haul::exporter {
@@ -23,7 +23,8 @@ class ObjectDeletion : public std::enable_shared_from_this<ObjectDeletion> {
             return callback_(make_unexpected(response.error()));
           }
           needs_list_ = !response || reports_versioning(*response);
-          !needs_list_ && response->is_success() ? delete_unversioned_object() : list_versions();
+          response&& reports_unversioned_object(*response) ? delete_unversioned_object()
+                                                           : list_versions();
         });
   }
 
@@ -89,30 +90,21 @@ class ObjectDeletion : public std::enable_shared_from_this<ObjectDeletion> {
 void abort_uploads(S3Client& client, const std::string& key, const Callback<>& callback) {
   const auto handle_list = [&client, key, callback](const Expected<HttpResponse>& response) {
     if (!response) return callback(make_unexpected(response.error()));
-    pugi::xml_document document;
-    const bool is_well_formed = document.load_buffer(response->body.data(), response->body.size());
-    const pugi::xml_node result = document.child("ListMultipartUploadsResult");
-    if (!is_well_formed || !result) {
-      return callback(make_error(ErrorCause::kUnavailable,
-                                 "the S3 response for '{}' has no valid ListMultipartUploadsResult",
-                                 key));
-    }
-    const pugi::xml_node upload = result.child("Upload");
-    if (upload.child_value("Key") != client.get_prefix() + key) return callback({});
-    client.send_removal_request(
-        {key, {{"uploadId", upload.child_value("UploadId")}}, {.method = "DELETE"}},
-        [&client, key, callback](const Expected<HttpResponse>& aborted) {
-          if (aborted) return abort_uploads(client, key, callback);
-          // After kNotFound it may have been completed, so the whole deletion must
-          // be repeated.
-          Error error = aborted.error();
-          if (error.cause == ErrorCause::kNotFound) error.cause = ErrorCause::kUnavailable;
-          callback(make_unexpected(std::move(error)));
-        });
+    const auto ids = parse_upload_ids(*response, client.get_prefix() + key);
+    if (!ids) return callback(make_unexpected(ids.error()));
+    if (ids->empty()) return callback({});
+    client.send_removal_request({key, {{"uploadId", ids->front()}}, {.method = "DELETE"}},
+                                [&client, key, callback](const Expected<HttpResponse>& aborted) {
+                                  if (aborted) return abort_uploads(client, key, callback);
+                                  // After kNotFound it may have been completed, so the whole
+                                  // deletion must be repeated.
+                                  Error error = aborted.error();
+                                  if (error.cause == ErrorCause::kNotFound)
+                                    error.cause = ErrorCause::kUnavailable;
+                                  callback(make_unexpected(std::move(error)));
+                                });
   };
-  client.send_removal_request({.query = {{"prefix", client.get_prefix() + key}, {"uploads", ""}},
-                               .http = {.method = "GET"}},
-                              handle_list);
+  client.send_removal_request(make_upload_listing(client, key), handle_list);
 }
 
 }  // namespace

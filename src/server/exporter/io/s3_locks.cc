@@ -5,6 +5,7 @@
 #include <algorithm>
 #include <deque>
 #include <pugixml.hpp>
+#include <set>
 
 #include "server/exporter/core/operation.h"
 #include "server/exporter/io/s3_versions.h"
@@ -37,17 +38,31 @@ bool has_default_retention(const HttpResponse& response) {
   return !document.document_element().child("Rule").child("DefaultRetention").empty();
 }
 
+bool denies_any_lock(const HttpResponse& response) {
+  // Amazon S3 and MinIO answer InvalidRequest for a bucket without Object Lock.
+  static const std::set<std::string> kCodes = {
+      "InvalidRequest",        "NoSuchKey",
+      "NoSuchObjectLegalHold", "NoSuchObjectLockConfiguration",
+      "NoSuchVersion",         "ObjectLockConfigurationNotFoundError"};
+  return kCodes.contains(find_xml_value(response.body, "Code"));
+}
+
 // Of a response to GetObjectRetention or GetObjectLegalHold.
 LockStatus parse_lock(const HttpResponse& response) {
-  if (response.is_success()) {
-    return find_xml_value(response.body, "Status") == "ON" || is_retained(response)
-               ? LockStatus::kLocked
-               : LockStatus::kUnlocked;
-  }
-  // Amazon S3 and MinIO answer InvalidRequest for a bucket without Object Lock.
-  const std::string code = find_xml_value(response.body, "Code");
-  return code.starts_with("NoSuch") || code == "InvalidRequest" ? LockStatus::kUnlocked
-                                                                : LockStatus::kUnknown;
+  const std::string root_name = find_xml_root_name(response.body);
+  if (!response.is_success() ||
+      !(root_name.ends_with("Retention") || root_name.ends_with("LegalHold")))
+    return denies_any_lock(response) ? LockStatus::kUnlocked : LockStatus::kUnknown;
+  return find_xml_value(response.body, "Status") == "ON" || is_retained(response)
+             ? LockStatus::kLocked
+             : LockStatus::kUnlocked;
+}
+
+// Of a response to GetObjectLockConfiguration. A reverse proxy may send any status by itself.
+bool describes_configuration(const HttpResponse& response) {
+  if (response.is_success()) return find_xml_root_name(response.body) == "ObjectLockConfiguration";
+  if (response.status == 404) return denies_any_lock(response);
+  return response.status > 404 && !find_xml_value(response.body, "Code").empty();
 }
 
 }  // namespace
@@ -72,7 +87,7 @@ class S3LockReader::Check final : public Operation<LockStatus> {
       return reader_.lacks_locks_ ? finish(LockStatus::kUnsupported)
                                   : finish(make_unexpected(response.error()));
     }
-    if (response->status == 400 || response->status == kForbidden) return check_versioning();
+    if (!describes_configuration(*response)) return check_versioning();
     reader_.lacks_locks_ = find_xml_value(response->body, "ObjectLockEnabled") != "Enabled";
     if (reader_.lacks_locks_) return finish(LockStatus::kUnsupported);
     if (!key_.empty()) return list_versions();
@@ -82,11 +97,12 @@ class S3LockReader::Check final : public Operation<LockStatus> {
   void check_versioning() {
     if (key_.empty())
       return finish(reader_.lacks_locks_ ? LockStatus::kUnsupported : LockStatus::kUnknown);
-    reader_.client_.send_removal_request(
-        make_version_probe(key_), bind_success_step([this](const HttpResponse& response) {
-          if (!response.is_success() || reports_versioning(response)) return list_versions();
-          finish(LockStatus::kUnsupported);
-        }));
+    reader_.client_.send_removal_request(make_version_probe(key_),
+                                         bind_success_step([this](const HttpResponse& response) {
+                                           if (!reports_unversioned_object(response))
+                                             return list_versions();
+                                           finish(LockStatus::kUnsupported);
+                                         }));
   }
 
   void list_versions() {

@@ -11,6 +11,7 @@
 #include "server/exporter/io/s3_client.h"
 #include "server/exporter/io/s3_deletion.h"
 #include "server/exporter/io/s3_locks.h"
+#include "server/exporter/io/s3_uploads.h"
 
 namespace haul::exporter {
 namespace {
@@ -91,6 +92,14 @@ Expected<WriteResult> parse_completion(const HttpResponse& response, const std::
       tag, checksum.substr(0, checksum.find('-')) == encode_checksum(composite.compute_digest())};
 }
 
+// See HeadObject in the Amazon S3 API Reference.
+bool is_in_cold_storage(const HttpResponse& response) {
+  const std::string storage_class = response.get_header("x-amz-storage-class");
+  return (storage_class == "GLACIER" || storage_class == "DEEP_ARCHIVE" ||
+          !response.get_header("x-amz-archive-status").empty()) &&
+         !response.get_header("x-amz-restore").starts_with(R"(ongoing-request="false")");
+}
+
 Expected<ObjectInfo> parse_object_info(const HttpResponse& response, const std::string& key) {
   ObjectInfo info{.tag = response.get_header("etag")};
   if (!response.is_success() || info.tag.empty()) return make_response_error(key, "ETag");
@@ -99,6 +108,7 @@ Expected<ObjectInfo> parse_object_info(const HttpResponse& response, const std::
   if (!absl::SimpleAtoi(value.substr(value.rfind('/') + 1), &info.size)) {
     return make_response_error(key, header);
   }
+  info.is_cold = is_in_cold_storage(response);
   return info;
 }
 
@@ -129,12 +139,16 @@ Expected<KeyPage> parse_listing(const HttpResponse& response, const std::string&
   const pugi::xml_node result = document.child("ListBucketResult");
   if (!is_well_formed || !result) return make_response_error(prefix, "ListBucketResult");
   KeyPage page{.is_truncated = result.child("IsTruncated").text().as_bool()};
+  const bool needs_order = prefix.find(".haul/") != std::string::npos;
   for (const pugi::xml_node object : result.children("Contents")) {
     const std::string key = object.child_value("Key");
     // SeaweedFS lists the `start-after` key of a versioned bucket.
-    if (page.keys.empty() && !after.empty() && key == bucket_prefix + after) continue;
+    if (!after.empty() && key == bucket_prefix + after && (page.keys.empty() || !needs_order)) {
+      page = {.is_truncated = page.is_truncated};
+      continue;
+    }
     if (!key.starts_with(bucket_prefix + prefix) ||
-        key <= bucket_prefix + (page.keys.empty() ? after : page.keys.back())) {
+        (needs_order && key <= bucket_prefix + (page.keys.empty() ? after : page.keys.back()))) {
       return make_response_error(prefix, "order of keys");
     }
     page.keys.push_back(key.substr(bucket_prefix.size()));
@@ -203,6 +217,18 @@ class S3Target final : public Target {
   void abort_multipart(MultipartUpload upload, Callback<> callback) override {
     send_request({upload.header.key, {{"uploadId", upload.id}}, {.method = "DELETE"}},
                  std::move(callback), [](const HttpResponse&) { return Expected<>(); });
+  }
+
+  [[nodiscard]] bool may_share_parts() const override {
+    return !has_atomic_completion(client_.get_server_name());
+  }
+
+  void list_uploads(const std::string& key,
+                    const Callback<std::vector<std::string>>& callback) override {
+    send_request(make_upload_listing(client_, key), callback,
+                 [full_key = client_.get_prefix() + key](const HttpResponse& response) {
+                   return parse_upload_ids(response, full_key);
+                 });
   }
 
   void head_object(std::string key, Callback<ObjectInfo> callback) override {

@@ -17,26 +17,25 @@ Expected<VersionList> parse_versions(const HttpResponse& response, const std::st
                       "the S3 response for '{}' has no valid ListVersionsResult", full_key);
   }
   VersionList list;
-  bool has_later_key = false;
   for (const auto& [element, ids] :
        {std::pair("Version", &list.object_ids), {"DeleteMarker", &list.marker_ids}}) {
     for (const pugi::xml_node version : result.children(element)) {
-      if (version.child_value("Key") == full_key) {
+      if (version.child_value("Key") == full_key)
         ids->emplace_back(version.child_value("VersionId"));
-      } else {
-        has_later_key = true;
-      }
     }
   }
   std::ranges::reverse(list.object_ids);
-  list.is_truncated = !has_later_key && result.child("IsTruncated").text().as_bool() &&
-                      !(list.object_ids.empty() && list.marker_ids.empty());
+  list.is_truncated = result.child("IsTruncated").text().as_bool();
+  if (list.is_truncated && list.object_ids.empty() && list.marker_ids.empty()) {
+    return make_error(ErrorCause::kUnavailable, "the S3 listing of versions ends before '{}'",
+                      full_key);
+  }
   return list;
 }
 
 }  // namespace
 
-// The key sorts before all others that start with it, so its versions begin the first page.
+// Only the keys of the same file's other attempts start with the key, so one page has its versions.
 void list_object_versions(S3Client& client, const std::string& key,
                           Callback<VersionList> callback) {
   const std::string full_key = client.get_prefix() + key;
@@ -55,6 +54,11 @@ S3Request make_version_probe(const std::string& key) {
 bool reports_versioning(const HttpResponse& response) {
   return response.get_header("x-amz-delete-marker") == "true" ||
          !response.get_header("x-amz-version-id").empty();
+}
+
+bool reports_unversioned_object(const HttpResponse& response) {
+  return response.is_success() && !response.get_header("etag").empty() &&
+         !reports_versioning(response);
 }
 
 }  // namespace haul::exporter

@@ -103,13 +103,15 @@ class ManifestDeletion final : public Operation<> {
     const catalog::ManifestCursor position = get_manifest_position(keys_[index]);
     if (!is_covered(position)) return callback({});
     context_.target->delete_object(
-        keys_[index], [this, position, callback](const Expected<>& result) {
-          if (result || result.error().cause != ErrorCause::kPermissionDenied)
-            return callback(result);
-          if (horizon_.erase(position.stream) > 0)
-            spdlog::warn("old manifests stay in the archive: {}", result.error().message);
-          callback({});
-        });
+        keys_[index],
+        classify_refusal(
+            *context_.target, keys_[index], [this, position, callback](const Expected<>& result) {
+              if (result || result.error().cause != ErrorCause::kPermissionDenied)
+                return callback(result);
+              if (horizon_.erase(position.stream) > 0)
+                spdlog::warn("old manifests stay in the archive: {}", result.error().message);
+              callback({});
+            }));
   }
 
   void skip_uncovered_keys(const catalog::ManifestCursor& position) {

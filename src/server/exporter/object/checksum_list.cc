@@ -79,21 +79,13 @@ class CheckedRead final : public Operation<ObjectRange> {
         offset_(offset) {}
 
   void start() {
-    const std::optional<std::string> list_key = find_checksum_list_key(object_.key);
-    if (!list_key) return read_block(offset_, std::nullopt);
-    const std::size_t digests_size = compute_digests_size(object_.size);
-    context_.target->get_object(
-        *list_key, 0, digests_size + kDigestSize,
-        bind_success_step([this, list_key, digests_size](const ObjectRange& list) {
-          if (list.bytes.size() < digests_size ||
-              !list_key->ends_with(hash_checksum_list(list.bytes.view))) {
-            return finish(
-                make_error(ErrorCause::kDamaged, "its checksum list {} was altered", *list_key));
-          }
-          const std::uint64_t block_index = offset_ / kChecksumBlockSize;
-          const Bytes digest = list.bytes.view.subspan(block_index * kDigestSize, kDigestSize);
-          read_block(block_index * kChecksumBlockSize, decode<Sha256Digest>(digest));
-        }));
+    if (!find_checksum_list_key(object_.key)) return read_block(offset_, std::nullopt);
+    read_checksum_list(context_, object_, bind_success_step([this](const SharedBytes& list) {
+                         const std::uint64_t block_index = offset_ / kChecksumBlockSize;
+                         const Bytes digest =
+                             list.view.subspan(block_index * kDigestSize, kDigestSize);
+                         read_block(block_index * kChecksumBlockSize, decode<Sha256Digest>(digest));
+                       }));
   }
 
  private:
@@ -135,6 +127,21 @@ void compute_checksum_list(Context& context, const upload::VersionKey& key,
                            const storage::Attempt& attempt, std::uint64_t size,
                            Callback<Buffer> callback) {
   start_operation<ChecksumPass>(context, key, attempt, size, std::move(callback));
+}
+
+void read_checksum_list(Context& context, const storage::ExportRecord& object,
+                        const Callback<SharedBytes>& callback) {
+  const std::string list_key = find_checksum_list_key(object.key).value();
+  const std::size_t digests_size = compute_digests_size(object.size);
+  context.target->get_object(
+      list_key, 0, digests_size + kDigestSize, [=](const Expected<ObjectRange>& list) {
+        if (list && (list->bytes.size() < digests_size ||
+                     !list_key.ends_with(hash_checksum_list(list->bytes.view)))) {
+          return callback(
+              make_error(ErrorCause::kDamaged, "its checksum list {} was altered", list_key));
+        }
+        callback(list.map(&ObjectRange::bytes));
+      });
 }
 
 void read_checked_range(Context& context, storage::ExportRecord object, std::uint64_t offset,

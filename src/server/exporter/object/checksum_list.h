@@ -12,6 +12,11 @@ void compute_checksum_list(Context& context, const upload::VersionKey& key,
                            const storage::Attempt& attempt, std::uint64_t size,
                            Callback<Buffer> callback);
 
+// Returns the list of the prefix `object`. Fails with kNotFound or kDamaged if it is missing or
+// altered. Precondition: find_checksum_list_key() finds a key.
+void read_checksum_list(Context& context, const storage::ExportRecord& object,
+                        const Callback<SharedBytes>& callback);
+
 // Returns between 1 and kMaxReadSize bytes at `offset`, which is below `object.size`. Fails with
 // kNotFound or kDamaged if the object or its list is missing, has another size, or they differ.
 // Without a list in its key, only the size is compared.

@@ -1,5 +1,6 @@
 #include "server/exporter/object/copy_transfer.h"
 
+#include "server/exporter/core/concurrent_steps.h"
 #include "server/exporter/core/operation.h"
 #include "server/exporter/object/hash_list.h"
 #include "server/exporter/object/object_write.h"
@@ -9,6 +10,7 @@ namespace {
 
 constexpr std::uint64_t kMaxPartCount = 10'000;  // The limit of S3.
 constexpr std::size_t kMaxConcurrentPartCount = 4;
+constexpr std::uint64_t kMaxPartSizeVariation = 64 * kKibibyte;
 // A connection has buffers too. This keeps small files from taking all of the connections.
 constexpr std::uint64_t kMaxConcurrentPutCount = 512;
 
@@ -102,14 +104,12 @@ class SingleTransfer final : public Operation<WriteResult> {
 class MultipartTransfer final : public Operation<WriteResult> {
  public:
   MultipartTransfer(Context& context, upload::VersionKey key, const upload::Seal& content,
-                    ObjectHeader header, ResultCallback callback)
+                    ObjectHeader header, std::uint64_t part_size, ResultCallback callback)
       : Operation(std::move(callback)),
         context_(context),
         key_(std::move(key)),
         content_(content),
-        upload_{
-            .header = std::move(header),
-            .part_size = std::max(context.config.part_bytes, content.size / kMaxPartCount + 1)} {}
+        upload_{.header = std::move(header), .part_size = part_size} {}
 
   void start() {
     context_.target->start_multipart(upload_.header, bind_success_step([this](std::string id) {
@@ -197,12 +197,38 @@ class MultipartTransfer final : public Operation<WriteResult> {
   }
 
   void complete_upload() {
+    if (context_.target->may_share_parts()) {
+      return context_.target->list_uploads(
+          upload_.header.key, bind_step([this](const Expected<std::vector<std::string>>& ids) {
+            ids ? replace_uploads(*ids) : abort_upload(make_unexpected(ids.error()));
+          }));
+    }
     context_.target->complete_multipart(
         upload_, parts_, bind_step([this](const Expected<WriteResult>& result) {
           if (result && *result) return finish(result);
           // An earlier try may have completed the upload, which then no longer exists.
           const bool may_exist = !result && result.error().cause == ErrorCause::kNotFound;
           abort_upload(may_exist ? Expected<WriteResult>() : result);
+        }));
+  }
+
+  // After a failure the object may have this upload's bytes, so it stays open. After a success,
+  // none of `open_ids` has the object's bytes, or can meet its condition.
+  void replace_uploads(std::vector<std::string> open_ids) {
+    std::erase(open_ids, upload_.id);
+    const auto abort_other = [this, open_ids](std::size_t index, const Callback<>& callback) {
+      context_.target->abort_multipart({upload_.header, open_ids[index]},
+                                       [callback](const Expected<>&) { callback({}); });
+    };
+    context_.target->complete_multipart(
+        upload_, parts_, bind_success_step([=, this](const WriteResult& result) {
+          if (!result) {
+            return finish(make_error(ErrorCause::kUnavailable,
+                                     "an interrupted or concurrent upload has written object {}",
+                                     upload_.header.key));
+          }
+          run_steps(open_ids.size(), kMaxConcurrentPartCount, abort_other,
+                    bind_success_step([this, result] { finish(result); }));
         }));
   }
 
@@ -231,10 +257,15 @@ void read_payload(storage::CopyStore& store, upload::VersionKey key, std::uint64
 
 void transfer_copy(Context& context, const upload::VersionKey& key, const upload::Seal& content,
                    const ObjectHeader& header, Callback<WriteResult> callback) {
-  if (content.size <= context.config.part_bytes) {
+  std::uint64_t part_size = std::max(context.config.part_bytes, content.size / kMaxPartCount + 1);
+  // Other parts give equal bytes another ETag, so two replacements of one object exclude each
+  // other.
+  if (may_share_parts(*context.target, header.replaced_tag))
+    part_size += 1 + context.random.draw_u64() % kMaxPartSizeVariation;
+  if (content.size <= part_size) {
     return start_operation<SingleTransfer>(context, key, content, header, std::move(callback));
   }
-  start_operation<MultipartTransfer>(context, key, content, header, std::move(callback));
+  start_operation<MultipartTransfer>(context, key, content, header, part_size, std::move(callback));
 }
 
 }  // namespace haul::exporter

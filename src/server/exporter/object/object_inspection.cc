@@ -25,7 +25,10 @@ class ObjectInspection final : public Operation<Inspection> {
     }
     const bool is_unchanged = (object_.trusts_any_tag || context_.target->has_reliable_tags()) &&
                               tag_ == object_.verified_tag;
-    if (object_.sha256 ? is_unchanged : !object_.needs_hash) return finish(Inspection{tag_});
+    if ((object_.sha256 ? is_unchanged : !object_.needs_hash) ||
+        (info.is_cold && (object_.cold_tag == tag_ || object_.cold_tag == "")))
+      return finish(Inspection{.tag = tag_, .is_cold = info.is_cold});
+    if (info.is_cold && object_.is_replaceable) return report_defect("is in cold storage");
     request_range({});
   }
 
@@ -51,7 +54,7 @@ class ObjectInspection final : public Operation<Inspection> {
     context_.target->get_observed_object(
         object_.key, hash.byte_count, length, range_observer,
         bind_step([this, hash, lease](const Expected<ObjectRange>& range) {
-          if (!range) return handle_error(range.error());
+          if (!range) return handle_read_error(range.error());
           if (range->info.tag != tag_) return report_change();
           context_.jobs.submit(
               [next_hash = hash, bytes = range->bytes]() mutable {
@@ -71,6 +74,19 @@ class ObjectInspection final : public Operation<Inspection> {
     }
     report_defect(
         fmt::format("has SHA-256 {}, expected {}", to_hex(digest), to_hex(*object_.sha256)));
+  }
+
+  // The read has failed repeatedly. If the target still describes the object, no outage explains
+  // it.
+  void handle_read_error(const Error& error) {
+    if (!object_.is_replaceable ||
+        (error.cause != ErrorCause::kUnavailable && error.cause != ErrorCause::kIo))
+      return handle_error(error);
+    context_.target->head_object(object_.key,
+                                 bind_step([this, error](const Expected<ObjectInfo>& info) {
+                                   if (!info || info->tag != tag_) return handle_error(error);
+                                   report_defect("is unreadable: " + error.message);
+                                 }));
   }
 
   void handle_error(const Error& error) {

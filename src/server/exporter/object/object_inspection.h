@@ -14,6 +14,9 @@ struct ExpectedObject {
   bool is_metadata = false;
   bool needs_hash = false;      // It is read even without `sha256`.
   bool trusts_any_tag = false;  // `verified_tag` counts even if tags are not reliable.
+  bool is_replaceable = false;  // The caller has the bytes, so an unreadable object is a defect.
+  // A cold object with this tag is not read. An empty string matches every tag.
+  std::optional<std::string> cold_tag;
   catalog::ProgressObserver observer;
 };
 
@@ -22,6 +25,7 @@ struct Inspection {
   std::string defect;  // Continues "the object ...". Empty if it is intact.
   // If the object was read: the state at the end of each block of at most kMaxReadSize bytes.
   std::vector<Sha256State> block_hashes;
+  bool is_cold = false;
 
   [[nodiscard]] bool is_intact() const { return defect.empty(); }
 };

@@ -24,7 +24,9 @@ class ObjectWrite final : public Operation<StoredObject> {
 
   // A multipart upload would learn that the object exists only after all of its parts.
   void start() {
-    if (object_.is_metadata || object_.size <= context_.config.part_bytes) return write_object();
+    if (object_.is_metadata || object_.size <= context_.config.part_bytes ||
+        !header_.replaced_tag.empty())
+      return write_object();
     verify_object();
   }
 
@@ -40,17 +42,22 @@ class ObjectWrite final : public Operation<StoredObject> {
   }
 
   void verify_object() {
+    object_.is_replaceable = !was_written_ && !object_.is_metadata;
     inspect_object(context_, object_, bind_success_step([this](const Inspection& inspection) {
                      handle_inspection(inspection);
                    }));
   }
 
   void handle_inspection(const Inspection& inspection) {
-    if (inspection.is_intact()) return finish(StoredObject{inspection.tag, was_written_});
+    // A read does not show whether an abort has already doomed the bytes of an unknown writer.
+    const bool is_trusted =
+        was_written_ || object_.is_metadata || !may_share_parts(*context_.target, inspection.tag);
+    if (inspection.is_intact() && is_trusted)
+      return finish(StoredObject{inspection.tag, was_written_});
     header_.replaced_tag = inspection.tag;
     if (write_count_ < kMaxWriteCount) return write_object();
     finish(make_error(ErrorCause::kIo, "after {} writes, object {} {}", write_count_, object_.key,
-                      inspection.defect));
+                      inspection.is_intact() ? "has another writer" : inspection.defect));
   }
 
   Context& context_;

@@ -347,7 +347,8 @@ void collect_page(Context& context, const KeyLayout& layout, const RootPointer& 
           if (needed_keys.contains(keys[index]) ||
               parse_key_number(keys[index]).value_or(UINT64_MAX) > number)
             return end_step({});
-          context.target->delete_object(keys[index], end_step);
+          context.target->delete_object(keys[index],
+                                        classify_refusal(*context.target, keys[index], end_step));
         };
         run_steps(page->keys.size(), kMaxDeletionCount, delete_segment,
                   [=, &context](const Expected<>& result) {

@@ -31,7 +31,15 @@ Expected<WriteResult> MemoryBucket::put_object(const ObjectHeader& header, const
       [&](Buffer content) { return write_object(header, std::move(content)); });
 }
 
-std::string MemoryBucket::start_multipart() {
+void MemoryBucket::abort_multipart(const MultipartUpload& upload) {
+  const auto object = objects.find(upload.header.key);
+  if (multipart_uploads.erase(upload.id) > 0 && object != objects.end() &&
+      object->second.upload_id == upload.id)
+    doomed_tags.insert(object->second.tag);
+}
+
+std::string MemoryBucket::start_multipart(const std::string& key) {
+  upload_keys[std::to_string(last_id_ + 1)] = key;
   return multipart_uploads.try_emplace(std::to_string(++last_id_)).first->first;
 }
 
@@ -56,20 +64,29 @@ Expected<WriteResult> MemoryBucket::complete_multipart(const MultipartUpload& up
     content.insert(content.end(), part.begin(), part.end());
   }
   WriteResult result = write_object(upload.header, std::move(content));
-  if (result) multipart_uploads.erase(parts);
+  if (!result) return result;
+  Object& object = objects[upload.header.key];
+  object.upload_id = upload.id;
+  result->tag = object.tag += fmt::format("-{}", part_count);
+  if (interrupted_completion_count > 0) {
+    --interrupted_completion_count;
+    return make_error(ErrorCause::kUnavailable, "the store has crashed");
+  }
+  multipart_uploads.erase(parts);
   return result;
 }
 
 Expected<ObjectInfo> MemoryBucket::head_object(const std::string& key) const {
   const auto object = objects.find(key);
   if (object == objects.end()) return make_error(ErrorCause::kNotFound, "no object {}", key);
-  return ObjectInfo{object->second.content.size(), object->second.tag};
+  return ObjectInfo{object->second.content.size(), object->second.tag, object->second.is_cold};
 }
 
 Expected<ObjectRange> MemoryBucket::get_object(const std::string& key, std::uint64_t offset,
                                                std::size_t length) const {
   const Expected<ObjectInfo> info = head_object(key);
   HAUL_TRY(info);
+  if (info->is_cold) return make_error(ErrorCause::kFailed, "object {} is in cold storage", key);
   if (offset >= info->size) {
     return make_error(ErrorCause::kDamaged, "object {} has no byte at offset {}", key, offset);
   }
@@ -125,7 +142,7 @@ void MemoryTarget::put_object(ObjectHeader header, Payload payload,
 
 void MemoryTarget::start_multipart(ObjectHeader header, Callback<std::string> callback) {
   schedule_request(RequestKind::kStartMultipart, header.key, callback,
-                   [this] { return bucket_.start_multipart(); });
+                   [=, this] { return bucket_.start_multipart(header.key); });
 }
 
 void MemoryTarget::put_part(MultipartUpload upload, std::size_t part_index, Payload payload,
@@ -148,8 +165,19 @@ void MemoryTarget::complete_multipart(MultipartUpload upload, std::vector<Upload
 
 void MemoryTarget::abort_multipart(MultipartUpload upload, Callback<> callback) {
   schedule_request(RequestKind::kAbortMultipart, upload.header.key, callback, [=, this] {
-    bucket_.multipart_uploads.erase(upload.id);
+    bucket_.abort_multipart(upload);
     return Expected<>();
+  });
+}
+
+void MemoryTarget::list_uploads(const std::string& key,
+                                const Callback<std::vector<std::string>>& callback) {
+  schedule_request(RequestKind::kList, key, callback, [=, this] {
+    std::vector<std::string> ids;
+    for (const auto& [id, parts] : bucket_.multipart_uploads) {
+      if (bucket_.upload_keys.at(id) == key) ids.push_back(id);
+    }
+    return ids;
   });
 }
 

@@ -1,6 +1,8 @@
 // An export target in memory, with the semantics of S3.
 #pragma once
 
+#include <set>
+
 #include "base/task.h"
 #include "server/exporter/core/target.h"
 
@@ -13,13 +15,16 @@ class MemoryBucket {
     SharedBytes content;
     std::string tag;
     ObjectHeader header;
+    bool is_cold = false;
+    std::string upload_id;  // Of the multipart upload that has created it.
   };
 
   // Unconditional, as by another program.
   void replace_object(const std::string& key, Buffer content);
 
   Expected<WriteResult> put_object(const ObjectHeader& header, const Payload& payload);
-  std::string start_multipart();
+  std::string start_multipart(const std::string& key);
+  void abort_multipart(const MultipartUpload& upload);
   Expected<WriteReceipt> put_part(const MultipartUpload& upload, std::size_t part_index,
                                   const Payload& payload);
   Expected<WriteResult> complete_multipart(const MultipartUpload& upload, std::size_t part_count);
@@ -32,6 +37,12 @@ class MemoryBucket {
   std::map<std::string, std::map<std::size_t, Buffer>> multipart_uploads;
   // False: it neither compares nor echoes Payload::sha256.
   bool checks_checksums = true;
+  // As SeaweedFS 4.18. The next `interrupted_completion_count` completions leave their uploads
+  // open, and an abort of such an upload adds the tag of its object to `doomed_tags`.
+  bool shares_parts = false;
+  std::size_t interrupted_completion_count = 0;
+  std::set<std::string> doomed_tags;
+  std::map<std::string, std::string> upload_keys;  // By id.
   std::size_t page_size = 3;
   // May alter the bytes of an object or part in transit.
   std::function<void(Buffer&)> alter_payload;
@@ -74,6 +85,9 @@ class MemoryTarget final : public Target, public Task {
   void complete_multipart(MultipartUpload upload, std::vector<UploadedPart> parts,
                           Callback<WriteResult> callback) override;
   void abort_multipart(MultipartUpload upload, Callback<> callback) override;
+  [[nodiscard]] bool may_share_parts() const override { return bucket_.shares_parts; }
+  void list_uploads(const std::string& key,
+                    const Callback<std::vector<std::string>>& callback) override;
   void head_object(std::string key, Callback<ObjectInfo> callback) override;
   void get_observed_object(std::string key, std::uint64_t offset, std::size_t length,
                            const ProgressObserver& observer,

@@ -5,6 +5,7 @@
 #include "base/tagged_codec.h"
 #include "server/exporter/core/operation.h"
 #include "server/exporter/manifest/manifest_check.h"
+#include "server/exporter/segment/segment_search.h"
 #include "server/exporter/work/object_check.h"
 #include "server/exporter/work/version_purge.h"
 
@@ -88,14 +89,42 @@ void ArchiveScrub::retry_record(TimePoint now) {
   }
   const upload::VersionKey key = progress_.failed_keys.front();
   progress_.failed_keys.erase(progress_.failed_keys.begin());
+  retried_key_ = key;
   ++running_count_;
   context_.store.find_record(
       key, context_.defer_callback([this, key](const Expected<storage::UploadRecord>& record) {
         --running_count_;
         if (!record) return record_failure(key, record.error());
+        if (!is_in_archive(record->state)) return retry_cataloged_record(key);
         for (const Source source : {Source::kIndex, Source::kNewTombstones})
           scrub_record(*record, source, context_.jobs.get_time());
       }));
+}
+
+void ArchiveScrub::retry_cataloged_record(const upload::VersionKey& key) {
+  const std::optional<storage::AgedRoot> root = context_.store.find_catalog_root(key.truck);
+  if (!root) return;
+  ++running_count_;
+  find_segment_entries(
+      parts_.segments, *root, {key},
+      context_.defer_callback([this, key](const Expected<catalog::CatalogedVersions>& found) {
+        --running_count_;
+        if (!found) return record_failure(key, found.error());
+        if (const auto& version = found->front())
+          scrub_record({key, version->state}, Source::kCatalog, context_.jobs.get_time());
+      }));
+}
+
+// An outage does not consume the pass, and one unreadable object does not stop it.
+void ArchiveScrub::pause_during_outage() {
+  ++running_count_;
+  check_existence(*context_.target, kOwnerKey,
+                  context_.defer_callback([this](const Expected<bool>& exists) {
+                    --running_count_;
+                    if (exists) return;
+                    retry_time_ = context_.jobs.get_time() + kFailurePause;
+                    step_time_ = std::max(step_time_, retry_time_);
+                  }));
 }
 
 void ArchiveScrub::record_failure(const upload::VersionKey& key, const Error& error) {
@@ -103,7 +132,11 @@ void ArchiveScrub::record_failure(const upload::VersionKey& key, const Error& er
                          error.message);
   spdlog::warn("{}", failure_);
   retry_time_ = context_.jobs.get_time() + kFailurePause;
-  if (error.is_temporary()) step_time_ = std::max(step_time_, retry_time_);
+  if (error.is_temporary() && key == retried_key_) {
+    pause_during_outage();
+  } else if (error.is_temporary()) {
+    step_time_ = std::max(step_time_, retry_time_);
+  }
   std::vector<upload::VersionKey>& keys = progress_.failed_keys;
   if (keys.size() < kMaxFailedKeyCount && std::ranges::count(keys, key) == 0) keys.push_back(key);
   // The next pass repeats the purges that cannot be retried.
@@ -147,8 +180,11 @@ void ArchiveScrub::handle_page(Expected<storage::ScanPage> page) {
   // Its blocks and its listing.
   if (progress_.source == Source::kCatalog)
     step_time_ += kCatalogPageRequestCount * context_.config.get_scrub_request_time();
-  if (!page)
-    return spdlog::warn("the archive scrub cannot read its records: {}", page.error().message);
+  if (!page) {
+    page_failure_ = "the archive scrub cannot read its records: " + page.error().message;
+    return spdlog::warn("{}", page_failure_);
+  }
+  page_failure_.clear();
   page_ = std::move(*page);
   std::ranges::reverse(page_->records);
 }
@@ -239,10 +275,7 @@ void ArchiveScrub::check_object(const upload::VersionKey& key, const storage::Ex
     const bool has_changed =
         current ? current->tag != object.tag : current.error().cause == ErrorCause::kDamaged;
     if (has_changed && !is_read) charge_request(object.size, context_.jobs.get_time());
-    // Its size was compared, and cold storage refuses the read.
-    const bool is_cold =
-        !current && current.error().cause == ErrorCause::kFailed && object.tag.empty();
-    callback(is_cold ? Expected<>() : get_outcome(current));
+    callback(get_outcome(current));
   };
   check_recorded_object(context_, key, object, CheckDepth::kTag,
                         context_.defer_callback(handle_result));

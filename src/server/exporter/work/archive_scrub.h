@@ -16,6 +16,7 @@ class ArchiveScrub final : public Task {
   [[nodiscard]] TimePoint get_next_deadline() const override;
   // Empty unless the check of some version has failed, and has not succeeded since.
   [[nodiscard]] const std::string& get_failure() const {
+    if (!page_failure_.empty()) return page_failure_;
     return failure_.empty() ? catalog_failure_ : failure_;
   }
 
@@ -45,6 +46,8 @@ class ArchiveScrub final : public Task {
   [[nodiscard]] TimePoint get_step_time() const;
   [[nodiscard]] TimePoint get_retry_time() const;
   void retry_record(TimePoint now);
+  void retry_cataloged_record(const upload::VersionKey& key);
+  void pause_during_outage();
   void record_failure(const upload::VersionKey& key, const Error& error);
   void read_page();
   void handle_page(Expected<storage::ScanPage> page);
@@ -68,7 +71,9 @@ class ArchiveScrub final : public Task {
   std::size_t running_count_ = 0;
   TimePoint step_time_;
   TimePoint retry_time_;
+  std::optional<upload::VersionKey> retried_key_;  // The latest one.
   std::string failure_;
+  std::string page_failure_;
   std::string catalog_failure_;  // Until the next pass.
 };
 

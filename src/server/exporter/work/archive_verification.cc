@@ -109,7 +109,8 @@ void ArchiveVerification::handle_page(Expected<CatalogPage> page) {
     if (!is_in_archive(record.state)) continue;
     checks.emplace_back(std::bind_front(
         verify_record, std::ref(context_), std::ref(parts_.manifests), std::ref(manifest_checker_),
-        record.key, pass_.is_in_catalog ? std::optional(std::move(record.state)) : std::nullopt));
+        std::cref(timer_), record.key,
+        pass_.is_in_catalog ? std::optional(std::move(record.state)) : std::nullopt));
   }
   if (page->root)
     checks.emplace_back(std::bind_front(verify_segments, parts_, *page->root, page->defect));

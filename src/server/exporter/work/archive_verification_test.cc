@@ -129,6 +129,45 @@ TEST_F(ArchiveVerificationTest, OutageIsRetriedAndDeniedObjectIsADefect) {
   EXPECT_EQ(exporter_->make_archive_report().progress.defects.at(0).key, make_content_key(file));
 }
 
+TEST_F(ArchiveVerificationTest, ObjectThatStaysUnreadableEndsTheRound) {
+  const TestFile file = export_file(make_test_file("clip", 1000));
+  fail_requests("");
+  start_round();
+  run_for(20min);
+  EXPECT_EQ(get_register().round.state, RoundState::kRunning);
+  fail_requests(make_content_key(file));
+  run_for(5min);
+  EXPECT_EQ(get_register().round.state, RoundState::kFailed);
+  EXPECT_EQ(get_record(file).state.exports.at(0).status, storage::ObjectStatus::kVerified);
+}
+
+TEST_F(ArchiveVerificationTest, FindsAlteredBytesUnderAnUnchangedTagAndAcceptsAColdObject) {
+  const TestFile cold = export_file(make_test_file("cold", 1000));
+  const TestFile altered = export_file(make_test_file("altered", 1000));
+  bucket_.objects.at(make_content_key(cold)).is_cold = true;
+  bucket_.objects.at(make_content_key(altered)).content = SharedBytes::take(Buffer(1000));
+  start_round();
+  run_for(1min);
+  const std::vector defects = exporter_->make_archive_report().progress.defects;
+  ASSERT_EQ(defects.size(), 1U);
+  EXPECT_EQ(defects[0].key, make_content_key(altered));
+}
+
+TEST_F(ArchiveVerificationTest, DeniedDeletionWithoutALockIsADefect) {
+  const TestFile file = export_file(make_test_file("clip", 1000));
+  auto object = bucket_.objects.at(make_content_key(file));
+  ASSERT_TRUE(remove_file(file));
+  bucket_.objects[make_content_key(file)] = object;
+  select_fault_ = [](RequestKind kind, const std::string& key) {
+    return kind == RequestKind::kDelete && !key.starts_with('.')
+               ? make_fault(ErrorCause::kPermissionDenied)
+               : RequestFault();
+  };
+  start_round();
+  run_for(1min);
+  EXPECT_EQ(get_register().round.state, RoundState::kFailed);
+}
+
 TEST_F(ArchiveVerificationTest, RemovalThatThisDiskHasMissedIsNoDefect) {
   const TestFile file = export_file(make_test_file("clip", 1000));
   change_location();

@@ -43,10 +43,12 @@ class ListingComparison final : public Operation<std::vector<storage::UploadReco
     const std::string& first_key = next->first;
     const std::string prefix(first_key.begin(),
                              std::ranges::mismatch(first_key, expected_infos_.rbegin()->first).in1);
-    context_.target->list_objects(
-        prefix.substr(0, prefix.rfind('/') + 1),
-        std::max(last_key, first_key.substr(0, first_key.size() - 1)),
-        bind_success_step([this](const KeyPage& page) { handle_page(page); }));
+    context_.target->list_objects(prefix.substr(0, prefix.rfind('/') + 1),
+                                  std::max(last_key, first_key.substr(0, first_key.size() - 1)),
+                                  bind_step([this](const Expected<KeyPage>& page) {
+                                    // The listing only spares requests.
+                                    page ? handle_page(*page) : report_records();
+                                  }));
   }
 
   void handle_page(const KeyPage& page) {
@@ -57,8 +59,7 @@ class ListingComparison final : public Operation<std::vector<storage::UploadReco
       if (expected == expected_infos_.end() || expected->second.size != info.size ||
           expected->second.tag != info.tag)
         continue;
-      intact_keys_.insert(expected->first);
-      ++match_count;
+      match_count += intact_keys_.insert(expected->first).second ? 1 : 0;
     }
     page.is_truncated&& match_count > 0 ? list_page(page.keys.back()) : report_records();
   }

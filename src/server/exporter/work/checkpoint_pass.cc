@@ -185,10 +185,12 @@ void CheckpointPass::delete_replaced_objects() {
   const std::vector<std::string> keys =
       list_replaced_checkpoints(checkpoints_, pass_->partitions.partition_count);
   const auto delete_checkpoint = [this, keys](std::size_t index, const Callback<>& callback) {
-    context_.target->delete_object(keys[index], [callback](const Expected<>& result) {
-      callback(!result && result.error().cause == ErrorCause::kPermissionDenied ? Expected<>()
-                                                                                : result);
-    });
+    context_.target->delete_object(
+        keys[index],
+        classify_refusal(*context_.target, keys[index], [callback](const Expected<>& result) {
+          callback(!result && result.error().cause == ErrorCause::kPermissionDenied ? Expected<>()
+                                                                                    : result);
+        }));
   };
   run_steps(keys.size(), kMaxCollectionCount, delete_checkpoint, bind_step([this] {
               const catalog::ManifestCursors horizon = compute_horizon(checkpoints_);

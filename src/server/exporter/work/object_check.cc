@@ -47,14 +47,21 @@ class ObjectCheck final : public Operation<ExportRecord> {
   }
 
  private:
+  [[nodiscard]] bool is_read_requested() const {
+    return is_verification(depth_) &&
+           context_.coordinator.get_archive_register().round.number > 0 &&
+           context_.coordinator.get_replica_rank(key_.truck) == 0U;
+  }
+
   void start_inspection() {
     // A lost object may have kept its tag.
     const bool trusts_tag =
         object_.status == ObjectStatus::kVerified && depth_ != CheckDepth::kContent;
     ExpectedObject expected{object_.key, object_.size, object_.sha256,
-                            trusts_tag ? object_.tag : ""};
+                            trusts_tag && !is_read_requested() ? object_.tag : ""};
     expected.needs_hash = lacks_checksum(object_);
     expected.trusts_any_tag = depth_ == CheckDepth::kAfterRead;
+    if (trusts_tag) expected.cold_tag = object_.tag;
     expected.observer = observer_;
     inspect_object(
         context_, std::move(expected),
@@ -63,11 +70,20 @@ class ObjectCheck final : public Operation<ExportRecord> {
 
   void handle_inspection(const Inspection& inspection) {
     if (!inspection.is_intact()) return handle_defect("it " + inspection.defect);
+    // Only the size of a migrated object was compared.
+    if (inspection.is_cold && object_.tag.empty()) return finish(object_);
     tag_ = inspection.tag;
     if (!inspection.block_hashes.empty()) sha256_ = inspection.block_hashes.back().compute_digest();
     if (!find_checksum_list_key(object_.key)) return commit_changes();
     // A prefix is unreadable without its list, and a migrated one has no other checksum.
-    check_blocks(object_.sha256 ? object_.size - 1 : 0);
+    if (!inspection.is_cold) return check_blocks(object_.sha256 ? object_.size - 1 : 0);
+    read_checksum_list(context_, object_, bind_step([this](const Expected<SharedBytes>& list) {
+                         list ? commit_changes() : handle_read_error(list.error());
+                       }));
+  }
+
+  void handle_read_error(const Error& error) {
+    is_defect(error) ? handle_defect(error.message) : finish(make_unexpected(error));
   }
 
   void check_blocks(std::uint64_t offset) {
@@ -75,8 +91,7 @@ class ObjectCheck final : public Operation<ExportRecord> {
     read_checked_range(context_, object_, offset,
                        bind_step([this, offset](const Expected<ObjectRange>& range) {
                          if (range) return check_blocks(offset + range->bytes.size());
-                         if (is_defect(range.error())) return handle_defect(range.error().message);
-                         finish(make_unexpected(range.error()));
+                         handle_read_error(range.error());
                        }));
   }
 

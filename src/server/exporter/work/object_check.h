@@ -9,7 +9,7 @@ namespace haul::exporter {
 enum class CheckDepth : std::uint8_t {
   kTag,  // An unchanged tag suffices, if the target's tags are reliable.
   // As kTag, also on a target that is not external. A defect is kDamaged even where it proves no
-  // loss.
+  // loss. In a round that an operator has started, the first replica reads what is not cold.
   kVerification,
   // The same, but a new tag alone is not committed: a move would return all history to the index.
   kSegmentVerification,

@@ -16,6 +16,8 @@ namespace {
 
 using storage::ExportRecord;
 
+constexpr std::uint64_t kMaxReadFailureCount = 16;  // About two minutes.
+
 // What a removal has deleted before the version was sent again. Later attempts use other keys.
 std::vector<std::string> list_deleted_keys(const KeyLayout& layout,
                                            const CommittedVersion& committed) {
@@ -45,12 +47,13 @@ std::vector<ExportRecord> list_kept_objects(const storage::UploadState& state) {
 class RecordVerification final : public Operation<VerificationResult> {
  public:
   RecordVerification(Context& context, ManifestWriter& manifests, ManifestChecker& manifest_checker,
-                     upload::VersionKey key, std::optional<storage::UploadState> cataloged_state,
-                     ResultCallback callback)
+                     bool is_last_try, upload::VersionKey key,
+                     std::optional<storage::UploadState> cataloged_state, ResultCallback callback)
       : Operation(std::move(callback)),
         context_(context),
         manifests_(manifests),
         manifest_checker_(manifest_checker),
+        is_last_try_(is_last_try),
         key_(std::move(key)),
         cataloged_state_(std::move(cataloged_state)) {}
 
@@ -99,13 +102,24 @@ class RecordVerification final : public Operation<VerificationResult> {
         result_.read_size += object.size;
       }
       if (current) return check_next_object();
-      if (current.error().is_temporary()) return finish(make_unexpected(current.error()));
+      if (current.error().is_temporary()) return handle_failed_check(object, current.error());
       find_copy(object, current.error());
     };
     check_recorded_object(
         context_, key_, object,
         cataloged_state_ ? CheckDepth::kSegmentVerification : CheckDepth::kVerification,
         bind_step(handle_result));
+  }
+
+  void handle_failed_check(const ExportRecord& object, const Error& error) {
+    if (!is_last_try_ ||
+        (error.cause != ErrorCause::kUnavailable && error.cause != ErrorCause::kIo))
+      return finish(make_unexpected(error));
+    context_.target->head_object(
+        kOwnerKey, bind_success_step([this, object, error] {
+          result_.defects.push_back({object.key, "it stays unreadable: " + error.message});
+          check_next_object();
+        }));
   }
 
   // It precedes the read, since a replica frees its copy only after it has recorded the new object.
@@ -213,6 +227,7 @@ class RecordVerification final : public Operation<VerificationResult> {
   Context& context_;
   ManifestWriter& manifests_;
   ManifestChecker& manifest_checker_;
+  const bool is_last_try_;
   upload::VersionKey key_;
   const std::optional<storage::UploadState> cataloged_state_;
   storage::UploadRecord record_;
@@ -238,10 +253,12 @@ std::vector<ExportRecord> list_needed_objects(const storage::UploadState& state)
 }
 
 void verify_record(Context& context, ManifestWriter& manifests, ManifestChecker& manifest_checker,
-                   upload::VersionKey key, std::optional<storage::UploadState> cataloged_state,
+                   const RetryTimer& timer, upload::VersionKey key,
+                   std::optional<storage::UploadState> cataloged_state,
                    Callback<VerificationResult> callback) {
-  start_operation<RecordVerification>(context, manifests, manifest_checker, std::move(key),
-                                      std::move(cataloged_state), std::move(callback));
+  start_operation<RecordVerification>(
+      context, manifests, manifest_checker, timer.consecutive_failure_count >= kMaxReadFailureCount,
+      std::move(key), std::move(cataloged_state), std::move(callback));
 }
 
 }  // namespace haul::exporter

@@ -2,6 +2,7 @@
 #pragma once
 
 #include "server/catalog/archive_report.h"
+#include "server/exporter/core/retry_timer.h"
 #include "server/exporter/manifest/manifest_check.h"
 #include "server/exporter/manifest/manifest_writer.h"
 
@@ -22,9 +23,11 @@ std::vector<storage::ExportRecord> list_needed_objects(const storage::UploadStat
 
 // Checks the objects of this disk's record, or purges them if it is removed, and writes its
 // manifest again if the target lacks it. Fails only if a later attempt may succeed.
-// With `cataloged_state`, it checks that entry of a segment instead.
+// With `cataloged_state`, it checks that entry of a segment instead. Once `timer` has counted many
+// failures, an object that a working target cannot read is a defect.
 void verify_record(Context& context, ManifestWriter& manifests, ManifestChecker& manifest_checker,
-                   upload::VersionKey key, std::optional<storage::UploadState> cataloged_state,
+                   const RetryTimer& timer, upload::VersionKey key,
+                   std::optional<storage::UploadState> cataloged_state,
                    Callback<VerificationResult> callback);
 
 }  // namespace haul::exporter

@@ -1,8 +1,11 @@
 #include "server/exporter/work/version_export.h"
 
+#include <spdlog/spdlog.h>
+
 #include "server/exporter/core/operation.h"
 #include "server/exporter/core/version_rules.h"
 #include "server/exporter/object/checksum_list.h"
+#include "server/exporter/object/object_inspection.h"
 #include "server/exporter/object/object_write.h"
 #include "server/exporter/work/object_check.h"
 #include "server/exporter/work/version_description.h"
@@ -130,14 +133,15 @@ class VersionExport final : public Operation<> {
         }));
   }
 
-  void write_object(storage::ExportRecord object) {
+  void write_object(storage::ExportRecord object, const std::string& replaced_tag = "") {
     object_ = std::move(object);
     object_->is_copy = may_evict_;
     if (!context_.archive.is_index_complete()) {
       object_->revision = std::max(object_->revision, kUncheckedRevision);
     }
-    store_copy(context_, record_.key, {object_->size, *object_->sha256},
-               make_object_header(version_, *object_),
+    ObjectHeader header = make_object_header(version_, *object_);
+    header.replaced_tag = replaced_tag;
+    store_copy(context_, record_.key, {object_->size, *object_->sha256}, std::move(header),
                context_.defer_callback(bind_success_step(
                    [this](const StoredObject& stored) { handle_stored_object(stored); })));
   }
@@ -197,10 +201,55 @@ class VersionExport final : public Operation<> {
 
   // The committed loss makes the next run write the object again.
   void handle_failed_check(const Error& error) {
-    finish(error.cause == ErrorCause::kDamaged ? Expected<>() : make_unexpected(error));
+    if (error.cause == ErrorCause::kDamaged) return finish({});
+    if (!can_replace_object()) return finish(make_unexpected(error));
+    ExpectedObject expected{object_->key, object_->size, object_->sha256};
+    expected.is_replaceable = true;
+    inspect_object(context_, std::move(expected),
+                   bind_step([this, error](const Expected<Inspection>& inspection) {
+                     if (!inspection || inspection->is_intact() || inspection->tag.empty())
+                       return finish(make_unexpected(error));
+                     replace_object(inspection->tag, inspection->defect);
+                   }));
   }
 
+  // One run writes once, so that repeated writes have the delays of a failure.
+  [[nodiscard]] bool can_replace_object() const {
+    return has_object_bytes() && evidence_expiry_time_ == TimePoint{} &&
+           context_.archive.is_writable();
+  }
+
+  [[nodiscard]] bool has_object_bytes() const {
+    const std::optional<Sha256State> hash = record_.copy.get_hash_state();
+    return record_.copy.get_stored_size() == object_->size && !record_.copy.is_damaged() &&
+           (object_->is_partial ? hash && hash->compute_digest() == object_->sha256
+                                : record_.copy.is_verified());
+  }
+
+  void replace_object(const std::string& tag, std::string_view defect) {
+    spdlog::warn("object {} is written again, since it {}", object_->key, defect);
+    storage::ExportRecord object = *object_;
+    ++object.revision;
+    write_object(std::move(object), tag);
+  }
+
+  // Nobody aborts an upload that may have the object's bytes, so the listing has each such upload.
   void evict_copy() {
+    if (!may_share_parts(*context_.target, object_->tag) || !has_object_bytes()) return drop_copy();
+    context_.target->list_uploads(
+        object_->key,
+        context_.defer_callback(bind_success_step([this](const std::vector<std::string>& ids) {
+          if (ids.empty()) return drop_copy();
+          const char* defect = "may share its bytes with an open multipart upload";
+          if (can_replace_object()) return replace_object(object_->tag, defect);
+          context_.store.merge_state(
+              record_.key, version_.state, bind_success_step([this, defect] {
+                finish(make_error(ErrorCause::kUnavailable, "object {} {}", object_->key, defect));
+              }));
+        })));
+  }
+
+  void drop_copy() {
     context_.store.merge_state(
         record_.key, storage::merge_states(version_.state, {.exports = {*object_}}),
         bind_success_step([this](storage::UploadRecord record) {

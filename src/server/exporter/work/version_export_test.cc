@@ -90,6 +90,85 @@ TEST_F(ExportTest, SendsNoPartAgainIfOnlyTheReplyToTheCompletionIsLost) {
   EXPECT_EQ(data_request_counts_[RequestKind::kPutPart], 3U);
 }
 
+class SharedPartsTest : public ExporterFixture {
+ protected:
+  SharedPartsTest() { bucket_.shares_parts = true; }
+
+  // The store aborts old uploads by itself.
+  void expect_durable_object(const TestFile& file) {
+    for (const auto& [id, key] : bucket_.upload_keys) bucket_.abort_multipart({{key}, id});
+    EXPECT_FALSE(has_copy(file));
+    ASSERT_TRUE(has_object(file));
+    EXPECT_FALSE(bucket_.doomed_tags.contains(bucket_.objects.at(make_content_key(file)).tag));
+  }
+
+  // As another server whose completion is interrupted. Returns its open upload.
+  MultipartUpload interrupt_completion(const TestFile& file) {
+    const std::string key = make_content_key(file);
+    const Buffer content(file.content.view.begin(), file.content.view.end());
+    const MultipartUpload upload{{key, bucket_.head_object(key).value_or(ObjectInfo()).tag},
+                                 bucket_.start_multipart(key)};
+    EXPECT_TRUE(bucket_.put_part(upload, 0, Payload::create(content)));
+    bucket_.interrupted_completion_count = 1;
+    EXPECT_FALSE(bucket_.complete_multipart(upload, 1));
+    return upload;
+  }
+};
+
+TEST_F(SharedPartsTest, WritesAnObjectOnceWithoutAFault) {
+  expect_durable_object(export_file(make_test_file("video", 3 * kPartSize)));
+  EXPECT_EQ(data_request_counts_[RequestKind::kPutPart], 3U);
+}
+
+TEST_F(SharedPartsTest, ReplacesTheObjectOfAnInterruptedCompletion) {
+  for (const std::size_t count : {1, 2, 3}) {
+    bucket_.interrupted_completion_count = count;
+    const TestFile file = save_file(make_test_file(std::to_string(count), 5 * kPartSize));
+    run_for(2min);
+    EXPECT_THAT(bucket_.multipart_uploads, IsEmpty());
+    expect_durable_object(file);
+  }
+}
+
+TEST_F(SharedPartsTest, ReplacesAnUnrecordedObjectWhoseUploadWasAborted) {
+  const TestFile file = make_test_file("video", 5 * kPartSize);
+  bucket_.abort_multipart(interrupt_completion(file));
+  ASSERT_THAT(bucket_.doomed_tags, SizeIs(1));
+  expect_durable_object(export_file(file));
+}
+
+TEST_F(SharedPartsTest, ReplacesARecordedObjectThatHasAnOpenUpload) {
+  config_.evict = false;
+  restart_server();
+  const TestFile file = export_file(make_test_file("video", 5 * kPartSize));
+  interrupt_completion(file);
+  config_.evict = true;
+  restart_server();
+  run_for(10min);
+  expect_durable_object(file);
+}
+
+TEST_F(ExportTest, ReplacesAColdOrUnreadableObjectFromItsCopy) {
+  for (const bool is_cold : {true, false}) {
+    config_.evict = false;
+    restart_server();
+    const TestFile file = export_file(make_test_file(std::to_string(is_cold), 1000));
+    MemoryBucket::Object& object = bucket_.objects.at(make_content_key(file));
+    object.is_cold = is_cold;
+    select_fault_ = [&, tag = object.tag](RequestKind kind, const std::string& key) {
+      const bool fails =
+          !is_cold && kind == RequestKind::kGet && key == object.header.key && object.tag == tag;
+      return fails ? make_fault(ErrorCause::kUnavailable) : RequestFault();
+    };
+    config_.evict = true;
+    restart_server();
+    run_for(10min);
+    EXPECT_FALSE(has_copy(file)) << is_cold;
+    EXPECT_TRUE(is_content(read_object(file), file)) << is_cold;
+    select_fault_ = nullptr;
+  }
+}
+
 TEST_F(ExportTest, AbortsAMultipartUploadThatIsRefused) {
   select_fault_ = [](RequestKind kind, const std::string&) {
     return kind == RequestKind::kPutPart ? make_fault(ErrorCause::kPermissionDenied)

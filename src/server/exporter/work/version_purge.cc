@@ -162,8 +162,9 @@ class VersionPurge final : public Operation<std::vector<std::string>> {
     if (plan_.deleted_keys.empty()) return find_next_kept_object();
     const std::string key = plan_.deleted_keys.extract(std::prev(plan_.deleted_keys.end())).value();
     if (is_key_reused(committed_, key)) return handle_deletion(key, {});
-    auto handle_result =
-        bind_step([this, key](const Expected<>& result) { handle_deletion(key, result); });
+    auto handle_result = classify_refusal(
+        *context_.target, key,
+        bind_step([this, key](const Expected<>& result) { handle_deletion(key, result); }));
     const std::optional<upload::Seal>& seal = get_state().seal;
     if (seal && seal->size <= std::min(kMinPartSize, context_.config.part_bytes)) {
       return context_.target->delete_small_object(key, std::move(handle_result));
@@ -173,7 +174,9 @@ class VersionPurge final : public Operation<std::vector<std::string>> {
 
   void handle_deletion(const std::string& key, const Expected<>& result) {
     if (!result) {
-      failure_ = {result.error().cause,
+      // A lock does not hide another failure.
+      const bool is_lock = result.error().cause == ErrorCause::kPermissionDenied;
+      failure_ = {failure_ && is_lock ? failure_->cause : result.error().cause,
                   (failure_ ? failure_->message + "; " : "") + result.error().message};
       if (failure_->is_temporary()) return commit_changes();
     } else if (const storage::ExportRecord* object = find_export_record(get_state(), key)) {

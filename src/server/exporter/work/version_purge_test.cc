@@ -11,6 +11,16 @@ using ::testing::SizeIs;
 
 using PurgeTest = ExporterFixture;
 
+TEST_F(PurgeTest, DeletesAnUnrecordedObjectUnderTheFormerSpellingOfALongName) {
+  const TestFile file = export_file(make_test_file(std::string(61, ' '), 100));
+  const std::string key =
+      KeyLayout().make_former_layout().make_content_key(file.key, file.seal.sha256);
+  ASSERT_NE(key, make_content_key(file));
+  bucket_.replace_object(key, Buffer(100));
+  ASSERT_TRUE(remove_file(file));
+  EXPECT_TRUE(list_data_keys().empty());
+}
+
 TEST_F(PurgeTest, DeletesCompleteAndPartialObjects) {
   const TestFile file = make_test_file("log", 1000);
   harness_->upload_prefix(file, 500);
@@ -37,7 +47,7 @@ TEST_F(PurgeTest, KeepsTheChecksumListOfAnEqualPrefix) {
 TEST_F(PurgeTest, FailsExplicitlyAndFinishesLater) {
   const TestFile file = export_file(make_test_file("log", 100));
   fail_requests("truck/", ErrorCause::kPermissionDenied);
-  EXPECT_EQ(remove_file(file).error().cause, ErrorCause::kPermissionDenied);
+  EXPECT_EQ(remove_file(file).error().cause, ErrorCause::kFailed);
   run_for(10s);
   EXPECT_THAT(exporter_->get_statistics().export_failure, HasSubstr("'log'"));
   select_fault_ = nullptr;

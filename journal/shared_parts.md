@@ -1,0 +1,32 @@
+# Stores whose multipart objects share their bytes with an open upload
+
+**Problem.** SeaweedFS before 4.48 completes a multipart upload in two steps: it creates the object from the parts' chunks, and then forgets
+the upload. After a crash between them, an abort deletes those chunks, whether haul or the store's own cleaner sends it
+([issue 11382](https://github.com/seaweedfs/seaweedfs/issues/11382)). The object stays readable until the next vacuum, so no read shows it.
+
+**Decision.** These rules apply while `Target::may_share_parts()` holds, to objects with a multipart ETag:
+
+1. An upload whose completion was sent is not aborted by its writer.
+2. An object without an export record is trusted only by the writer whose completion has succeeded. Anybody else replaces it under its tag.
+3. A replica with the object's bytes lists the key's uploads before it evicts. If one is open, it replaces the object.
+4. A writer lists the key's uploads before its completion, and aborts them after its success. A replacement draws its part size, and so gets
+   another ETag. None of the listed uploads can then meet its condition, so no abort meets a completion.
+
+A reverse proxy may replace the `Server` header, so the rules apply unless it names Amazon S3, MinIO, or SeaweedFS from 4.48 on.
+
+**Rejected.**
+
+- Requiring 4.48 in the manual protects nobody who runs 4.18, the release in conda-forge.
+- Evicting no multipart object fills the disks.
+- Omitting the abort leaves it to the cleaner.
+- Repeating the completion without its condition: 4.18 then recognizes the upload, and deletes its parts with their data.
+- Rule 3 alone trusts an object whose upload the cleaner has aborted. Rule 2 alone misses a slow replica that replaces a recorded object.
+- A temporary key and CopyObject write each file twice, and a default retention would keep both.
+- One streamed PUT cannot repeat a part, and needs another interface for request bodies.
+
+**Cost.** On such a store, four listings of uploads per multipart file, and a second transfer after an interrupted completion or a takeover.
+A replacement's parts are up to 64 KiB larger than `part_size`.
+
+**What remains.** Objects that an earlier release has doomed and recorded. `haul archive verify` finds them only after the vacuum.
+
+**Tests.** `SharedPartsTest.*`, `S3UploadsTest.*`, `connectors/seaweedfs_crash_loses_evicted_files.py`.
