@@ -1,6 +1,7 @@
 """Object stores and uplinks that differ from a nearby MinIO."""
 
 import contextlib
+import os
 import socket
 import socketserver
 import threading
@@ -10,10 +11,11 @@ import pytest
 
 from harness import wait_until
 from harness.agents import save_through_agent
+from harness.erasure import run_erase
 from harness.export_checks import (check_downloads, check_target, export_files, make_config,
                                    wait_for_eviction, write_files)
-from harness.export_targets import BUCKET, SeaweedTarget, WebhookReceiver
-from harness.ingest_tier import IngestTier
+from harness.export_targets import BUCKET, PREFIX, SeaweedTarget, WebhookReceiver
+from harness.ingest_tier import IngestTier, list_uploads
 from harness.s3_stub import Response, S3Stub, StoredObject, make_error
 
 
@@ -80,6 +82,24 @@ def test_serves_evicted_files_after_a_restart_on_seaweedfs(testbed):
         tier.restart_with_config(make_config(target))
         files |= export_files(tier, {name: 1000}, seed=len(files))
     check_downloads(tier.servers[0], files)
+
+
+def test_erases_objects_that_seaweedfs_omits_from_its_listings(testbed):
+    target = SeaweedTarget(testbed)
+    tier = IngestTier(testbed, make_config(target))
+    directory = testbed.directory / "tier-agent-state-spool" / "maps.versions"
+    directory.mkdir(parents=True)
+    for index in range(20):
+        (directory / f"{index}.bin").write_text(str(index))
+        os.utime(directory / f"{index}.bin", (time.time() - 60,) * 2)
+    save_through_agent(tier, [])
+    wait_for_eviction(tier)
+    keys = [PREFIX + upload["export_key"] for upload in list_uploads(tier.servers[0])]
+    assert len(keys) == 20 and "/maps.versions/" in keys[0]
+    run_erase(tier.servers[0], "--truck", "truck-1", "--yes")
+    for key in keys:
+        with pytest.raises(target.client.exceptions.NoSuchKey):
+            target.client.get_object(Bucket=BUCKET, Key=key)
 
 
 def test_repairs_an_object_if_the_store_matches_only_unquoted_tags(testbed, stub):

@@ -178,7 +178,9 @@ class S3Batches::Deletion : public std::enable_shared_from_this<Deletion> {
       const bool is_beyond_page =
           (is_truncated && key >= last_key) || !follows_marker(requests_[index].key, marker_);
       if (is_beyond_page && index > first_index) break;
-      const bool is_covered = !is_truncated || precedes_in_any_order(key, last_key);
+      // SeaweedFS lists nothing below a directory whose name ends with ".versions".
+      const bool is_covered = (!is_truncated || precedes_in_any_order(key, last_key)) &&
+                              key.find(".versions/") == std::string::npos;
       const std::vector<pugi::xml_node>& nodes = versions[key];
       if (is_covered && nodes.empty()) continue;
       if (!is_covered || lacks_versioning_ || nodes.size() > 1) {

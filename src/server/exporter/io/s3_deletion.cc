@@ -23,6 +23,11 @@ class ObjectDeletion : public std::enable_shared_from_this<ObjectDeletion> {
             return callback_(make_unexpected(response.error()));
           }
           needs_list_ = !response || reports_versioning(*response);
+          const std::string id = response ? response->get_header("x-amz-version-id") : "";
+          if (std::exchange(current_id_, id) == id && !id.empty()) {
+            return callback_(make_error(ErrorCause::kUnavailable,
+                                        "version {} of '{}' remains after its deletion", id, key_));
+          }
           response&& reports_unversioned_object(*response) ? delete_unversioned_object()
                                                            : list_versions();
         });
@@ -52,6 +57,13 @@ class ObjectDeletion : public std::enable_shared_from_this<ObjectDeletion> {
     // A bucket without versioning needs neither the permission nor the operation.
     if (!list && !needs_list_ && !list.error().is_temporary()) return callback_({});
     if (!list) return callback_(make_unexpected(list.error()));
+    // SeaweedFS lists nothing below a directory whose name ends with ".versions".
+    is_unlisted_ = !current_id_.empty() && list->object_ids.empty() && list->marker_ids.empty();
+    if (is_unlisted_) {
+      list->object_ids = {current_id_};
+    } else {
+      current_id_.clear();
+    }
     may_have_more_versions_ = list->is_truncated;
     version_ids_.assign(list->object_ids.begin(), list->object_ids.end());
     if (may_have_more_versions_ && version_ids_.size() > 1) {
@@ -63,6 +75,7 @@ class ObjectDeletion : public std::enable_shared_from_this<ObjectDeletion> {
   }
 
   void delete_next_version() {
+    if (version_ids_.empty() && std::exchange(is_unlisted_, false)) return inspect_object();
     if (version_ids_.empty()) return may_have_more_versions_ ? list_versions() : callback_({});
     client_.send_removal_request(
         {key_, {{"versionId", version_ids_.front()}}, {.method = "DELETE"}},
@@ -82,6 +95,8 @@ class ObjectDeletion : public std::enable_shared_from_this<ObjectDeletion> {
   std::string key_;
   Callback<> callback_;
   std::deque<std::string> version_ids_;
+  std::string current_id_;  // By the latest HEAD request, until a listing has had the key.
+  bool is_unlisted_ = false;
   bool needs_list_ = false;
   bool may_have_more_versions_ = false;
 };

@@ -265,12 +265,10 @@ TEST_F(RebuildTest, ASingleServerWithItsDiskDoesNotWaitForAHangingArchive) {
 TEST_F(RebuildTest, AManifestThatIsOnlyComparedIsNotAwaitedFromColdStorage) {
   export_file(make_test_file("log", 100));
   bucket_.replace_object(kFormat1ManifestDirectory + std::string("000/0"), {1});
-  select_fault_ = [this](RequestKind kind, const std::string& key) {
-    const bool is_cold =
-        kind == RequestKind::kGet && bucket_.objects.contains(key) &&
-        (key.starts_with(kManifestDirectory) || key.starts_with(kFormat1ManifestDirectory));
-    return is_cold ? make_fault(ErrorCause::kFailed) : RequestFault();
-  };
+  for (auto& [key, object] : bucket_.objects) {
+    object.is_cold =
+        key.starts_with(kManifestDirectory) || key.starts_with(kFormat1ManifestDirectory);
+  }
   is_single_server_ = true;
   replace_disk();
   run_for(1min);

@@ -74,12 +74,22 @@ class ManifestRestore final : public Operation<> {
     ++read_count_;
     context_.target->get_object(
         key, 0, kMaxManifestSize, bind_step([this, key](const Expected<ObjectRange>& range) {
+          if (!range && range.error().cause == ErrorCause::kFailed && may_skip_cold_manifest(key))
+            return skip_cold_manifest(key, range.error());
           --read_count_;
           handle_manifest(key, range.and_then([&](const ObjectRange& manifest) {
             return parse_or_repair_manifest(key, manifest.bytes.view);
           }));
           send_requests();
         }));
+  }
+
+  void skip_cold_manifest(const std::string& key, const Error& error) {
+    context_.target->head_object(key, bind_step([=, this](const Expected<ObjectInfo>& info) {
+                                   --read_count_;
+                                   if (!info || !info->is_cold) failure_ = error;
+                                   send_requests();
+                                 }));
   }
 
   void handle_manifest(const std::string& key, Expected<std::vector<catalog::Version>> versions) {
@@ -94,7 +104,7 @@ class ManifestRestore final : public Operation<> {
       std::ranges::move(*versions, std::back_inserter(versions_));
     } else if (versions.error().cause == ErrorCause::kNotFound) {
       spdlog::debug("manifest {} was deleted after its listing, as after a checkpoint", key);
-    } else if (may_skip_manifest(key, versions.error().cause)) {
+    } else if (versions.error().cause == ErrorCause::kDamaged && is_optional(key)) {
       spdlog::debug("manifest {} is skipped: {}", key, versions.error().message);
     } else if (versions.error().cause == ErrorCause::kDamaged) {
       progress_.damaged_keys.insert(key);
@@ -104,12 +114,14 @@ class ManifestRestore final : public Operation<> {
     }
   }
 
-  // A read from cold storage fails with kFailed.
-  [[nodiscard]] bool may_skip_manifest(const std::string& key, ErrorCause cause) const {
-    if (mode_ == RestoreMode::kCompare) return cause == ErrorCause::kFailed;
+  [[nodiscard]] bool may_skip_cold_manifest(const std::string& key) const {
+    return mode_ == RestoreMode::kCompare || is_optional(key);
+  }
+
+  [[nodiscard]] bool is_optional(const std::string& key) const {
     const std::uint64_t number = get_manifest_position(key).number;
-    return (cause == ErrorCause::kFailed || cause == ErrorCause::kDamaged) && is_time_keyed(key) &&
-           number > 0 && number <= progress_.last_optional_number;
+    return mode_ != RestoreMode::kCompare && is_time_keyed(key) && number > 0 &&
+           number <= progress_.last_optional_number;
   }
 
   void track_pending_events(catalog::Version& version, bool is_format1) {

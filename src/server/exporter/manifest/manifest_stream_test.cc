@@ -266,15 +266,28 @@ TEST_F(UpgradedStreamTest, APossibleBackupReadsAllTimeKeysButUploadsAwaitOnlyThe
 }
 
 TEST_F(UpgradedStreamTest, OnlyAManifestAfterTheLastKeyIsAwaitedFromColdStorage) {
-  fail_requests(later_key_, ErrorCause::kFailed);
+  bucket_.objects.at(later_key_).is_cold = true;
   restart_server();
   bool is_checked = false;
   exporter_->restore_index(RestoreScope::kUnread, [&](const auto&) { is_checked = true; });
   run_for(1min);
   EXPECT_FALSE(is_checked);
-  fail_requests(skewed_key_, ErrorCause::kFailed);
+  bucket_.objects.at(later_key_).is_cold = false;
+  bucket_.objects.at(skewed_key_).is_cold = true;
   run_for(1min);
   EXPECT_TRUE(is_checked);
+}
+
+TEST_F(UpgradedStreamTest, AManifestThatIsRefusedButNotColdIsAwaited) {
+  fail_requests(skewed_key_, ErrorCause::kFailed);
+  restart_server();
+  bool is_checked = false;
+  exporter_->restore_index(RestoreScope::kUnread, [&](const auto&) { is_checked = true; });
+  run_for(1min);
+  EXPECT_FALSE(is_checked);
+  select_fault_ = nullptr;
+  run_for(1min);
+  EXPECT_TRUE(is_restored(skewed_file_));
 }
 
 TEST_F(UpgradedStreamTest, ASupersededMarkerStillExcludesItsState) {
