@@ -80,7 +80,7 @@ One file per design decision or [bug](#bugs), with its options, measurements and
 - [Commits through the archive](archive-commits.md)
 - [Retention](retention.md)
 - [Object stores other than a nearby MinIO](object-stores.md)
-- [Multipart objects that share their bytes with an upload](shared_parts.md)
+- [Multipart objects that share their bytes with an upload](multipart-aborts.md)
 - [One agreed deletion, and holds](deletion.md)
 - [A cursor over completions](completion-cursor.md)
 - [Catalog segments](catalog-segments.md)

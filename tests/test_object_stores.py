@@ -132,6 +132,7 @@ def test_an_error_names_the_region_of_the_bucket(testbed, stub):
         301, b"<Error><Code>PermanentRedirect</Code><Endpoint>eu.example</Endpoint></Error>",
         {"x-amz-bucket-region": "eu-west-3"})
     tier = IngestTier(testbed, "")
+    save_through_agent(tier, write_files(testbed, {"log": 1000}))
     tier.restart_with_config(stub.get_config())
     tier.wait_for_warning("region is 'eu-west-3'")
     tier.wait_for_warning("host is 'eu.example'")

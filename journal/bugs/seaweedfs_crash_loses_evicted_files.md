@@ -8,6 +8,6 @@ were unreadable.
 **Cause.** The repeated completion got 412, and haul aborted the upload. SeaweedFS before 4.48 then deletes the object's data, which stay
 readable for a while.
 
-**Fix.** See [the decision](../shared_parts.md), with its options and cost.
+**Fix.** See [the decision](../multipart-aborts.md), with its options and cost.
 
 **Test.** `SharedPartsTest.*`, `connectors/seaweedfs_crash_loses_evicted_files.py`.

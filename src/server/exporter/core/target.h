@@ -93,7 +93,7 @@ class Target {
                                   Callback<WriteResult> callback) = 0;
   virtual void abort_multipart(MultipartUpload upload, Callback<> callback) = 0;
   // An interrupted completion may create the object and leave its upload open. An abort then
-  // destroys the object, which stays readable for a while. See journal/shared_parts.md.
+  // destroys the object, which stays readable for a while. See journal/multipart-aborts.md.
   [[nodiscard]] virtual bool may_share_parts() const { return false; }
   // The ids of the open uploads of `key`. Precondition: may_share_parts() has been true.
   virtual void list_uploads(const std::string& /*key*/,
