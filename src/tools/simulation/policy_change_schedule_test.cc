@@ -19,7 +19,7 @@ class PolicyChangeScheduleTest : public ClusterFixture {
 
   template <typename Value, typename Command>
   auto start_command(std::size_t server_index, Command command) {
-    const auto result = std::make_shared<std::optional<Expected<Value>>>();
+    auto result = std::make_shared<std::optional<Expected<Value>>>();
     cluster_.get_server(server_index).post_action([=](cluster::Node& node) {
       std::invoke(command, node.get_policy(),
                   [result](Expected<Value> value) { *result = std::move(value); });

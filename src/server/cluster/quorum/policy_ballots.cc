@@ -154,9 +154,9 @@ Expected<PolicyRecords> fail_on_conflict(Expected<BallotResult> result) {
 
 // The ballot that takes over may be that of an abandoned command.
 void try_reservation(Context& context, PolicyRecords records, int try_count,
-                     const Callback<PolicyRecords>& callback) {
+                     Callback<PolicyRecords> callback) {
   auto handle_result = [&context, keys = list_record_keys(records), try_count,
-                        callback](Expected<BallotResult> result) {
+                        callback = std::move(callback)](Expected<BallotResult> result) {
     if (!result || *result || try_count == kMaxReservationTryCount)
       return callback(fail_on_conflict(std::move(result)));
     read_policy_records(
@@ -267,7 +267,7 @@ void read_policy_records(Context& context, const std::vector<VersionKey>& keys,
 
 void reserve_policy_records(Context& context, PolicyRecords records,
                             Callback<PolicyRecords> callback) {
-  try_reservation(context, std::move(records), 1, callback);
+  try_reservation(context, std::move(records), 1, std::move(callback));
 }
 
 void change_policy_records(Context& context, PolicyRecords records, const std::string& content,
