@@ -116,6 +116,8 @@ One file per design decision or [bug](#bugs), with its options, measurements and
 - [The cost of a packet thread, as packaged](packet-thread-cost.md)
 - [Receiving without a full turn](receive-fast-path.md)
 - [Dividing receive memory](receive-memory.md)
+- [Memory for downloads, listings and a blocked disk](response-memory.md)
+- [Reading one version of a name that has thousands](reads-of-one-name.md)
 - [The server's cost under the production mix](server-cost.md)
 - [Server packet I/O](server-packet-io.md)
 - [The cost of TLS handshakes](tls-handshakes.md)

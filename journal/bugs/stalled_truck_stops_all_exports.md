@@ -14,6 +14,6 @@ The quarantine has 64 slots, at most 4 per truck. A truck with few waiting versi
 **Cost.** A truck alone gets two thirds of the slots and memory, by default four parts instead of seven. The quarantine starts a job every
 150 ms instead of 100.
 
-**What remains.** Several stalled trucks can together fill the memory until their requests time out, as can one with `concurrency = 1`.
+**What remains.** See [several stalled trucks](stalled_trucks_stop_all_exports.md).
 
 **Test.** `ExportTest.StalledWritesDelayNoOtherTruck`.
