@@ -109,9 +109,9 @@ KeyPage MemoryBucket::list_objects(const std::string& prefix, const std::string&
 template <typename Value, typename Operation>
 void MemoryTarget::schedule_request(RequestKind kind, const std::string& key,
                                     Callback<Value> callback, Operation operation,
-                                    std::shared_ptr<Preemption> preemption) {
+                                    const std::shared_ptr<Preemption>& preemption) {
   const RequestFault fault = select_fault ? select_fault(kind, key) : RequestFault();
-  await_delay(now_, now_ + fault.delay, std::move(preemption),
+  await_delay(now_, now_ + fault.delay, preemption,
               [fault, callback, operation](bool is_preempted) {
                 if (is_preempted) return callback(make_error(ErrorCause::kTimeout, "preempted"));
                 if (!fault.error) return callback(operation());

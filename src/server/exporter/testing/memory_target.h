@@ -107,7 +107,8 @@ class MemoryTarget final : public Target, public Task {
  private:
   template <typename Value, typename Operation>
   void schedule_request(RequestKind kind, const std::string& key, Callback<Value> callback,
-                        Operation operation, std::shared_ptr<Preemption> preemption = nullptr);
+                        Operation operation,
+                        const std::shared_ptr<Preemption>& preemption = nullptr);
   void await_delay(TimePoint start_time, TimePoint end_time, std::shared_ptr<Preemption> preemption,
                    std::function<void(bool is_preempted)> callback);
 
