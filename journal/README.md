@@ -176,6 +176,7 @@ One file per design decision or [bug](#bugs), with its options, measurements and
 The README's [known issues](../README.md#known-issues) are those that are open. `AREA/NAME.py` names the script that first showed a bug;
 those written during the work on 0.2.1 are in `tests/reproductions` of commits 95bdbb5, 631daf0, f662aa4, 0467682, d4579c7 and b58f93d. RS and RT numbers are rows of the audit of 0.2.0.
 
+- [Abandoned downloads blocked the admin API](bugs/abandoned_downloads_block_admin_api.md)
 - [An agent's abandoned file replaced a later `send`](bugs/abandoned_file_becomes_latest.md)
 - [A server that was stopped during a clock step counts it twice](bugs/absent_server_doubles_clock_step.md)
 - [ACKs above a `rate_limit` stalled a failover](bugs/acks_above_rate_limit_stall_failover.md)
@@ -193,6 +194,7 @@ those written during the work on 0.2.1 are in `tests/reproductions` of commits 9
 - [Backups from before a handoff hid exported files](bugs/backups_before_handoff_hide_files.md)
 - [A backward step of a truck's clock let a delayed report win](bugs/backward_truck_step_restores_old_report.md)
 - [A server that blocked on its configuration or credentials ignored SIGTERM](bugs/blocked_configuration_read_ignores_sigterm.md)
+- [A replica with a blocked disk grew without a bound](bugs/blocked_disk_exceeds_memory_limit.md)
 - [A blocked disk made downloads hang](bugs/blocked_disk_hangs_downloads.md)
 - [Blocked disk reads prevented a server's exit](bugs/blocked_reads_prevent_stop.md)
 - [Blocked reads of stored data stopped all uploads](bugs/blocked_reads_stop_all_uploads.md)
@@ -224,6 +226,7 @@ those written during the work on 0.2.1 are in `tests/reproductions` of commits 9
 - [A complete copy of the archive was refused after an accepted loss](bugs/complete_copy_refused_after_accepted_loss.md)
 - [A completion's time changed after its manifest was written](bugs/completion_time_differs.md)
 - [Concurrent configurations diverged](bugs/concurrent_configurations_diverge.md)
+- [Concurrent downloads exhausted the replicas' memory](bugs/concurrent_downloads_exhaust_replica_memory.md)
 - [`fleet configure` accepted an empty list of servers](bugs/configuration_without_servers.md)
 - [A truck ignored a confirmed configuration, so `fleet status` did not show it](bugs/confirmed_configuration_is_not_shown.md)
 - [After congestion, all trucks moved from one server to the next](bugs/congestion_redirects_all_trucks.md)
@@ -261,6 +264,7 @@ those written during the work on 0.2.1 are in `tests/reproductions` of commits 9
 - [Deleted logs filled the disk despite min_free_space](bugs/deleted_logs_defeat_min_free_space.md)
 - [A brief error closed the only descriptor of a deleted log](bugs/descriptor_shortage_loses_deleted_log.md)
 - [A prefix with a dot segment hid the manifests](bugs/dot_prefix_hides_manifests.md)
+- [Concurrent downloads exceeded the memory limit](bugs/downloads_exceed_memory_limit.md)
 - [A drain filled its receiver and then waited](bugs/drain_fills_receiver_and_hangs.md)
 - [A drain made a damaged complete version absent](bugs/drain_makes_damaged_version_absent.md)
 - [The drain of the last, damaged copy of a committed tail shortened the prefix](bugs/drain_of_damaged_last_copy_shortens_prefix.md)
@@ -370,6 +374,7 @@ those written during the work on 0.2.1 are in `tests/reproductions` of commits 9
 - [Packets that the truck's kernel dropped used up a quota](bugs/local_drops_exhaust_quota.md)
 - [A restart abandoned a moved log that only the fleet's configuration followed](bugs/local_ignore_list_loses_moved_log.md)
 - [A local renewal left an applied certificate order rejected](bugs/local_renewal_leaves_rejected_certificate.md)
+- [Locked checkpoints stalled the servers](bugs/locked_checkpoints_stall_servers.md)
 - [A failed removal hid a locked object](bugs/locked_object_is_hidden.md)
 - [A locked object that 0.2.1 removed fails the verification](bugs/locked_removal_fails_verification.md)
 - [A log's copy kept the deadline of another rule](bugs/log_copy_takes_deadline_of_other_rule.md)
@@ -393,6 +398,7 @@ those written during the work on 0.2.1 are in `tests/reproductions` of commits 9
 - [A manifest that the scrub had replaced blocks a complete move](bugs/lost_written_manifest_blocks_complete_move.md)
 - [A low priority took half of a link that a higher one had claimed](bugs/low_priority_takes_half_of_claimed_link.md)
 - [A quota below the month's usage was rolled back](bugs/lower_quota_rolls_back.md)
+- [The export of many versions of one name stalled the cluster](bugs/many_versions_of_one_name_stall_cluster.md)
 - [The backup of a deleted log missed writes through a mapping](bugs/mapped_deleted_log_loses_lines_at_clean_stop.md)
 - [The largest progress_timeout expired at once](bugs/maximum_progress_timeout_fails_at_once.md)
 - [A member without exported files made the cluster accept a mistyped prefix](bugs/member_without_exports_admits_wrong_prefix.md)
@@ -497,6 +503,7 @@ those written during the work on 0.2.1 are in `tests/reproductions` of commits 9
 - [A refused log blocked all later logs of its name](bugs/refused_log_blocks_later_logs.md)
 - [A server that had refused its export target declared objects lost there](bugs/refused_target_marks_objects_lost.md)
 - [A log that regained its size within one poll was not uploaded](bugs/regrown_log_is_not_uploaded.md)
+- [One truck's rejected events stopped every takeover](bugs/rejected_events_block_takeover.md)
 - [A conflicting local edit discarded the fleet's configuration](bugs/reload_drops_fleet_configuration.md)
 - [A reload during a header update fails the request for an intact log](bugs/reload_fails_request_for_intact_log.md)
 - [A reload discarded the unsent bytes of a deleted log](bugs/reload_loses_rotated_log.md)
@@ -585,6 +592,8 @@ those written during the work on 0.2.1 are in `tests/reproductions` of commits 9
 - [An upload reopened below its committed offset](bugs/resume_below_committed_offset.md)
 - [A saved log that could not be deleted became the latest version after a kill (a duplicate is open)](bugs/retained_log_becomes_latest_after_kill.md)
 - [Bytes appended to a saved log that could not be deleted are lost](bugs/retained_log_is_not_watched.md)
+- [The deletion of one rotated log stalled a server](bugs/retention_of_one_log_stalls_server.md)
+- [The expiry of many versions of one name exhausted the memory](bugs/retention_of_one_name_exhausts_memory.md)
 - [A returning former holder ended the handoff of the other copy](bugs/returning_holder_hides_other_copy.md)
 - [A host with another installation's marker blocked `list` on every server](bugs/reused_host_blocks_list_on_every_server.md)
 - [A reused upload id replaces a cataloged version's Seal](bugs/reused_id_replaces_cataloged_seal.md)
@@ -631,6 +640,7 @@ those written during the work on 0.2.1 are in `tests/reproductions` of commits 9
 - [A new single server adopted a cluster's archive](bugs/single_server_takes_cluster_id.md)
 - [A skipped only copy blocks the later replacement of a dead replica (open)](bugs/skipped_copy_blocks_later_replacement.md)
 - [Skipped time inside an operation failed retention seeds](bugs/skipped_time_fails_retention_seeds.md)
+- [One truck's slow backlog stopped the retries of others](bugs/slow_backlog_blocks_other_retries.md)
 - [A slow clock hid a server's manifests from restored replicas](bugs/slow_clock_hides_manifest_from_restore.md)
 - [A slow server that knew only one other clock backdated files](bugs/slow_clock_with_one_peer_backdates_file.md)
 - [The test of slow connections timed out, and then checked no reset](bugs/slow_connection_test_times_out.md)
@@ -658,6 +668,7 @@ those written during the work on 0.2.1 are in `tests/reproductions` of commits 9
 - [A stalled truck blocks large exports at a `concurrency` of 2 or 3](bugs/stalled_truck_blocks_low_concurrency.md)
 - [One truck's stalled events delayed the others' retries](bugs/stalled_truck_blocks_other_retries.md)
 - [One truck's stalled requests stopped every export](bugs/stalled_truck_stops_all_exports.md)
+- [Several stalled trucks stopped all exports](bugs/stalled_trucks_stop_all_exports.md)
 - [A replacement that had started without an archive never restored its index](bugs/start_without_export_hides_archive.md)
 - [A starting server admitted a revoked operator](bugs/starting_server_admits_revoked_operator.md)
 - [A starting server told older commands that there are no trucks](bugs/starting_server_denies_trucks_to_old_client.md)
