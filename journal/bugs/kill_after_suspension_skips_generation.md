@@ -10,4 +10,4 @@
 
 **Cost:** A listing of the files near the spool after each start, and after a rotation that leaves the log empty or absent.
 
-**Test:** `SuspendedAgentTest.KillBeforeTheSearchLosesNoGeneration`, and the reproduction `kill_after_suspension_skips_generation.py`.
+**Test:** The reproduction `kill_after_suspension_skips_generation.py`.

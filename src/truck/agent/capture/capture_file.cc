@@ -89,7 +89,7 @@ Expected<std::shared_ptr<CaptureFile>> CaptureFile::create_file(
 
 Expected<std::shared_ptr<CaptureFile>> CaptureFile::load_file(
     std::shared_ptr<WritableFile> file, const std::vector<CaptureWrite>& writes,
-    const std::string& boot_id, bool was_absent) {
+    const std::string& boot_id) {
   const Expected<FileStat> stat = file->read_stat();
   HAUL_TRY(stat);
   Buffer bytes(kDataOffset);
@@ -109,7 +109,7 @@ Expected<std::shared_ptr<CaptureFile>> CaptureFile::load_file(
   capture->slot_ = *latest;
   ++capture->slot_.sequence;
   capture->was_superseded_ = latest->is_superseded;
-  capture->has_rebooted_ = latest->boot_id != boot_id || was_absent;
+  capture->has_rebooted_ = latest->boot_id != boot_id;
   HAUL_TRY(capture->recover_bytes(writes, stat->size - std::min(stat->size, kDataOffset)));
   capture->recover_patches(writes);
   capture->slot_.boot_id = boot_id;

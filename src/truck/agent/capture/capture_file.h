@@ -103,13 +103,12 @@ class CaptureFile {
   static Expected<std::shared_ptr<CaptureFile>> create_file(
       const std::shared_ptr<SpoolFileSystem>& spool, CaptureFileSystem& captures,
       const CaptureHeader& header, const std::string& boot_id);
-  // After another boot, or if the volume `was_absent`, it keeps only the synced bytes and those of
-  // `writes`: the appends by offset, then the patches by number. Returns null if no header is
-  // intact, or after erase_content().
+  // After another boot, it keeps only the synced bytes and those of `writes`: the appends by
+  // offset, then the patches by number. Returns null if no header is intact, or after
+  // erase_content().
   static Expected<std::shared_ptr<CaptureFile>> load_file(std::shared_ptr<WritableFile> file,
                                                           const std::vector<CaptureWrite>& writes,
-                                                          const std::string& boot_id,
-                                                          bool was_absent = false);
+                                                          const std::string& boot_id);
 
   Expected<> read_bytes(std::uint64_t offset, MutableBytes output);
   Expected<> write_bytes(std::uint64_t offset, Bytes bytes);

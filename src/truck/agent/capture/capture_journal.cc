@@ -44,7 +44,7 @@ Expected<std::vector<CaptureWrite>> read_writes(CaptureFileSystem& captures) {
 
 Expected<std::vector<std::shared_ptr<CaptureFile>>> CaptureJournal::load_captures(
     SpoolFileSystem& spool, CaptureFileSystem& captures, const std::string& boot_id,
-    std::vector<std::string>& erased_paths, bool was_absent) {
+    std::vector<std::string>& erased_paths) {
   std::vector<std::shared_ptr<CaptureFile>> files;
   const std::string directory(kCaptureDirectory);
   const auto entries = spool.list_directory(directory);
@@ -58,7 +58,7 @@ Expected<std::vector<std::shared_ptr<CaptureFile>>> CaptureJournal::load_capture
         base_name.find_first_not_of("0123456789abcdef") != std::string::npos)
       continue;
     const auto file = captures.open_file(path, /*creates_file=*/false).and_then([&](auto opened) {
-      return CaptureFile::load_file(std::move(opened), *writes, boot_id, was_absent);
+      return CaptureFile::load_file(std::move(opened), *writes, boot_id);
     });
     if (!file) {
       spdlog::error("skipping the capture {:?}: {}", path, file.error().message);

@@ -24,10 +24,10 @@ struct CaptureSync {
 class CaptureJournal {
  public:
   // Loads the captures, and removes the files that a crash has left without a header. Those
-  // that stay go into `erased_paths`. A volume that `was_absent` has lost its page cache.
+  // that stay go into `erased_paths`.
   Expected<std::vector<std::shared_ptr<CaptureFile>>> load_captures(
       SpoolFileSystem& spool, CaptureFileSystem& captures, const std::string& boot_id,
-      std::vector<std::string>& erased_paths, bool was_absent = false);
+      std::vector<std::string>& erased_paths);
   // Of a capture that load_captures() could not load.
   [[nodiscard]] const std::optional<Error>& get_skip_error() const { return skip_error_; }
 

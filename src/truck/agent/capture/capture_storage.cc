@@ -113,20 +113,14 @@ void CaptureTable::start_loading() {
     if (record.is_followed && !record.is_complete && !record.path.starts_with(kCaptureDirectory))
       records.push_back(record);
   }
-  std::set<std::uint64_t> absent_volume_ids;
-  for (const Volume& volume : context_.store.get_state().truck.volumes) {
-    if (volume.directory.empty() && volume.absence_start_ms)
-      absent_volume_ids.insert(volume.identity.id);
-  }
   jobs_.submit_job(
       [journal = journal_, settings = make_settings(), recover_logs = context_.config.recover_logs,
-       records, absent_volume_ids, logs = std::exchange(inherited_logs_, {})]() mutable {
+       records, logs = std::exchange(inherited_logs_, {})]() mutable {
         SpoolFileSystem& spool = *settings.spool;
         LoadResult result{.volume = spool.read_volume("").value_or(VolumeIdentity{}),
                           .device = spool.read_space().value_or(SpoolSpace{}).device};
-        result.captures =
-            journal->load_captures(spool, *settings.captures, settings.boot_id, result.erased_paths,
-                                   absent_volume_ids.contains(result.volume.id));
+        result.captures = journal->load_captures(spool, *settings.captures, settings.boot_id,
+                                                 result.erased_paths);
         std::vector<LogLocation> locations;
         std::set<std::string> captured_names;
         for (const auto& capture :

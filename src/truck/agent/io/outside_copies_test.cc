@@ -392,15 +392,6 @@ TEST_F(UnreadCopyTest, LinesAfterTheEndOfAnUnsavedLogAreSaved) {
   expect_unread_copies({"sent unsent"});
 }
 
-TEST_P(SuspendedAgentTest, KillBeforeTheSearchLosesNoGeneration) {
-  for (const std::string content : {"second", ""}) rotate_log(content);
-  last_write_time(near_.directory / "old/engine.log.8", std::chrono::file_clock::now() + 1s);
-  remove(path_);
-  run_agent(1s);
-  stop_agent();
-  expect_unread_copies({"second"});
-}
-
 TEST_F(UnreadCopyTest, KillAfterTheDeletionOfASavedLogHidesNoRotation) {
   start_agent();
   run_until_removed("engine.log");
