@@ -12,7 +12,7 @@ Rejected: a marker at a clean stop, which leaves every crash uncovered; and trea
 leaves them too, and zeroed blocks leave none. The first version wrote the number before the record was reported, which delayed every commit.
 
 **Cost.** Up to one more direct write of 8 KiB per journal record, seldom synced. After a power loss, or a crash during that write, the number
-can be lower, and damage to both copies of the very last records is then unnoticed. Release 0.2.0 ignores the file.
+can be lower, and damage to both copies of the very last records is then unnoticed, [except on a single server](damaged_tail_after_power_loss_denies_file.md). Release 0.2.0 ignores the file.
 
 **Tests.** `LostFilesTest.GivesNoAnswerAfterTheLastRecordIsDamagedUntilTheLossIsAccepted` and
 `test_no_file_is_denied_after_the_end_of_the_journal_is_overwritten`.

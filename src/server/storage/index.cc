@@ -39,6 +39,16 @@ Expected<> remove_journals(FileSystem& file_system, const std::vector<std::uint6
   return {};
 }
 
+// A replica that has lost its last records regains them from its peers. A single server must notice
+// the loss, so it reports a record only after its number is durable too. Returns both results.
+std::pair<Expected<>, Expected<>> write_journal_record(JournalWriter& journal,
+                                                       SequenceFile& sequence_file,
+                                                       std::uint64_t sequence, Bytes payload) {
+  const Expected<> result = journal.append_record(payload);
+  return {result, result && sequence_file.is_durable() ? sequence_file.write_sequence(sequence)
+                                                       : Expected<>()};
+}
+
 }  // namespace
 
 Index::Index(JobQueue& jobs, FileSystem& file_system, DiskErrorLog& errors,
@@ -55,7 +65,8 @@ Index::Index(JobQueue& jobs, FileSystem& file_system, DiskErrorLog& errors,
       journal_(std::make_shared<JournalWriter>(file_system, recovered.format,
                                                std::move(recovered.journal_numbers),
                                                recovered.newest_journal_end, config.journal_bytes)),
-      sequence_file_(std::make_shared<SequenceFile>(file_system, recovered.format.store_id)),
+      sequence_file_(std::make_shared<SequenceFile>(file_system, recovered.format.store_id,
+                                                    config.is_single_server)),
       journal_bytes_(recovered.journal_bytes),
       memory_table_(std::move(recovered.memory_table)),
       tables_(std::move(recovered.tables)) {
@@ -74,7 +85,10 @@ Index::Index(JobQueue& jobs, FileSystem& file_system, DiskErrorLog& errors,
   }
   unwritten_ = {std::make_shared<UnwrittenRecord::Content>(UnwrittenRecord::Content{
       {.sequence = durable_sequence_}, std::move(recovered.last_payload)})};
-  handle_record_written(journal_->append_record(unwritten_->content->payload));
+  const auto [result, sequence_result] = write_journal_record(
+      *journal_, *sequence_file_, durable_sequence_, unwritten_->content->payload);
+  if (!sequence_result) errors_.record_error(sequence_result.error());
+  handle_record_written(result);
   replenish_reserve();
 }
 
@@ -269,14 +283,17 @@ void Index::write_record() {
   }
   is_writing_ = true;
   jobs_.submit(
-      [&file_system = file_system_, journal = journal_, content = unwritten_->content,
-       required_names = std::move(required_names)] {
+      [&file_system = file_system_, journal = journal_, sequence_file = sequence_file_,
+       content = unwritten_->content, required_names = std::move(required_names)] {
         if (content->payload.empty()) content->payload = encode(content->record);
-        Expected<> result = journal->append_record(content->payload);
-        return std::pair(std::move(result), find_missing_files(file_system, required_names));
+        auto results = write_journal_record(*journal, *sequence_file, content->record.sequence,
+                                            content->payload);
+        return std::pair(std::move(results), find_missing_files(file_system, required_names));
       },
       [this](const auto& outcome) {
-        const auto& [result, missing_names] = outcome;
+        const auto& [results, missing_names] = outcome;
+        const auto& [result, sequence_result] = results;
+        if (!sequence_result) errors_.record_error(sequence_result.error());
         // A merge may have started meanwhile and removed its inputs.
         for (const std::string& name : missing_names) {
           if (std::ranges::count(list_required_files(), name) == 0) continue;
@@ -333,7 +350,7 @@ void Index::handle_record_written(const Expected<>& result) {
   for (IndexEntry& entry : written.content->record.entries) {
     memory_table_.put_entry(std::move(entry));
   }
-  write_sequence();
+  if (!sequence_file_->is_durable()) write_sequence();
   for (const auto& callback : written.callbacks) callback();
 }
 

@@ -143,6 +143,27 @@ TEST_F(LostFilesTest, GivesNoAnswerAfterTheLastRecordIsDamagedUntilTheLossIsAcce
   EXPECT_TRUE(find_record(lost.key).copy.is_absent());
 }
 
+class SingleServerTailTest : public ::testing::TestWithParam<int>, public StoreHarness {
+ protected:
+  SingleServerTailTest() : StoreHarness(GetParam(), {.is_single_server = true}) {}
+};
+
+TEST_P(SingleServerTailTest, NoticesDamagedRecordsAfterAPowerLossRightAfterACompletion) {
+  ASSERT_TRUE(upload_file(make_test_file("first", 1000)).is_completed);
+  ASSERT_TRUE(upload_file(make_test_file("lost", 1000)).is_completed);
+  close_store();
+  get_disk().lose_power();
+  FileSystem& file_system = get_disk().get_file_system();
+  const std::uint64_t number =
+      find_file_numbers(file_system.list_files().value(), kJournalPrefix).back();
+  const auto journal = file_system.open_file(make_file_name(kJournalPrefix, number)).value();
+  ASSERT_TRUE(journal->punch_hole(4 * kDiskBlockSize, 64 * kKibibyte) && journal->sync());
+  ASSERT_TRUE(open_store());
+  EXPECT_THAT(get_store().get_statistics().disk_failure, HasSubstr("rm index-sequence"));
+}
+
+INSTANTIATE_TEST_SUITE_P(Seeds, SingleServerTailTest, ::testing::Range(1, 9));
+
 class FullDiskTest : public ::testing::Test, public StoreHarness {
  protected:
   FullDiskTest() : StoreHarness(1, {.journal_bytes = kMebibyte, .reserve_bytes = 256 * kKibibyte}) {

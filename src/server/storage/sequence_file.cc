@@ -32,7 +32,7 @@ Expected<> SequenceFile::write_sequence(std::uint64_t sequence) {
     write_count_ = 0;
   }
   HAUL_TRY(write_frames(*file_));
-  if (++write_count_ < kMaxWriteCount) return {};
+  if (++write_count_ < kMaxWriteCount) return is_durable_ ? file_->sync() : Expected<>();
   return std::exchange(file_, nullptr)->sync();
 }
 

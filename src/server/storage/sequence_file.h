@@ -9,11 +9,14 @@
 namespace haul::storage {
 
 // Blocking, and used by one job at a time. The number is a lower bound: it is written after the
-// journal's sync and seldom synced itself, so a power loss may leave an earlier one, or none.
+// journal's sync. Unless `is_durable`, it is seldom synced itself, so a power loss may leave an
+// earlier one, or none.
 class SequenceFile {
  public:
-  SequenceFile(FileSystem& file_system, std::uint64_t store_id)
-      : file_system_(file_system), store_id_(store_id) {}
+  SequenceFile(FileSystem& file_system, std::uint64_t store_id, bool is_durable = false)
+      : file_system_(file_system), store_id_(store_id), is_durable_(is_durable) {}
+
+  [[nodiscard]] bool is_durable() const { return is_durable_; }
 
   // 0 if the file is missing, damaged or another store's.
   [[nodiscard]] std::uint64_t read_sequence() const;
@@ -23,6 +26,7 @@ class SequenceFile {
  private:
   FileSystem& file_system_;
   std::uint64_t store_id_;
+  bool is_durable_;
   std::shared_ptr<File> file_;
   std::uint64_t write_count_ = 0;  // Since `file_` was opened.
 };
