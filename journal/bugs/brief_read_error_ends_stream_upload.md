@@ -9,6 +9,6 @@ exited with 1, because the server asked for bytes that it had discarded.
 the upload is open or the server has no replicas. A failed checksum still counts at once.
 
 **Cost.** That upload pauses on that replica meanwhile, and the repair of a bad sector in a prefix starts 15 s later. A longer error
-on every copy still ends a stream.
+on every copy is [another bug](long_read_error_ends_stream.md).
 
 **Test.** `CopyRepairTest.KeepsTheResumeOffsetThroughABriefReadError`.

@@ -24,8 +24,8 @@ class CatalogedSealTest : public ::testing::Test {
     archive_->is_down = true;
   }
 
-  void store_root(std::uint64_t number) {
-    storage::CatalogRoot root{number};
+  void store_root(std::uint64_t number, Ordinal highest_removed_ordinal = {}) {
+    storage::CatalogRoot root{.number = number, .highest_removed_ordinal = highest_removed_ordinal};
     root.add_ordinals(attempt_.ordinal, std::vector{attempt_.ordinal});
     merge_everywhere(storage::make_root_key(saved_.key.truck), {.catalog_root = root});
   }
@@ -110,6 +110,34 @@ TEST_F(CatalogedSealTest, AReplicaThatMissedTheCommitReplacesNoId) {
   if (has_failed(log, ErrorCause::kUnavailable)) log = upload_file(new_, IdOrigin::kStored);
   ASSERT_TRUE(log.is_completed);
   EXPECT_EQ(log.opened->committed_offset, 500U);
+}
+
+// See models/cataloged_tombstone.m.
+TEST_F(CatalogedSealTest, AnAttemptBelowATombstoneReopensOnlyIfItWasCheckedAgainstTheRoot) {
+  store_root(2, attempt_.ordinal);
+  archive_->is_down = false;
+  ASSERT_EQ(upload_prefix(new_, 300, IdOrigin::kOwn, overtaken_ordinal_).committed_offset, 300U);
+  archive_->is_down = true;
+  EXPECT_EQ(upload_prefix(new_, 600, IdOrigin::kOwn, overtaken_ordinal_).committed_offset, 600U);
+  EXPECT_TRUE(has_failed(upload_file(new_, IdOrigin::kOwn, {overtaken_ordinal_.value - 1}),
+                         ErrorCause::kUnavailable));
+  store_root(3, attempt_.ordinal);
+  EXPECT_TRUE(
+      has_failed(upload_file(new_, IdOrigin::kOwn, overtaken_ordinal_), ErrorCause::kUnavailable));
+}
+
+TEST_F(CatalogedSealTest, AnOrderCheckAcceptsTheRootsBoundOnlyIfItSupersedesNothing) {
+  const auto check_order = [&](Ordinal known_ordinal) {
+    return cluster_.reserve_ordinal(0, {.truck = new_.key.truck,
+                                        .name = new_.key.name,
+                                        .recorded_epoch = 1,
+                                        .known_ordinal = known_ordinal});
+  };
+  EXPECT_TRUE(has_error(check_order({}), ErrorCause::kUnavailable));
+  EXPECT_TRUE(has_error(check_order(overtaken_ordinal_), ErrorCause::kUnavailable));
+  EXPECT_EQ(check_order(attempt_.ordinal).value(), attempt_.ordinal.get_next_step().value());
+  // As `send` does.
+  EXPECT_GT(cluster_.reserve_ordinal(0, {new_.key.truck, "sent"}).value(), attempt_.ordinal);
 }
 
 }  // namespace

@@ -72,6 +72,21 @@ TEST_F(SevenServerTest, AnAgentIsToldToTakeANewEpoch) {
   EXPECT_TRUE(log.failure->should_reopen);
 }
 
+TEST_F(SevenServerTest, AnAgentIsToldToTakeANewEpochWhileAnAdoptionLacksItsQuorum) {
+  ASSERT_EQ(cluster_.upload_prefix(first_, file_, 10'000).committed_offset, 10'000U);
+  start_early_handoff();
+  const ingest::WriterId writer =
+      cluster_.send_request(first_, ingest::OpenRequest{.key = file_.key,
+                                                        .ordinal = cluster_.take_ordinal(),
+                                                        .expected_size = file_.seal.size,
+                                                        .modification_time_ns = 1,
+                                                        .checks_order = true});
+  cluster_.run_for(2s);
+  const WriterLog& log = cluster_.get_log(writer);
+  ASSERT_TRUE(log.opened && log.failure);
+  EXPECT_EQ(log.opened->superseding_epoch, Ordinal::kMaxEpoch);
+}
+
 TEST_F(SevenServerTest, AnUnseenTombstoneDoesNotCoverAnEarlyCommit) {
   const Ordinal old_attempt = make_attempt(reserve_epoch(first_));
   cluster_.isolate_servers({first_});

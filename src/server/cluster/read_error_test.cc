@@ -102,6 +102,28 @@ TEST_F(ReadErrorTest, LongTransientErrorKeepsTheOnlyCopy) {
   }
 }
 
+TEST(SingleServerReadErrorTest, AStreamWaitsForTheEndOfALongError) {
+  TestCluster cluster({.server_count = 1, .store = {.is_single_server = true}});
+  const TestFile file = make_test_file("stream", 500'000);
+  const upload::Ordinal ordinal = cluster.take_ordinal();
+  ASSERT_EQ(cluster.upload_prefix(0, file, 300'000, ordinal).committed_offset, 300'000U);
+  cluster.get_disk(0).get_conditions().unreadable_offset = 0;
+  EXPECT_FALSE(cluster.read_local_copy(0, file));
+  cluster.run_for(20s);
+  const auto reopen_stream = [&] {
+    const ingest::WriterId writer_id = cluster.open_writer(0, file, ordinal);
+    cluster.run_until([&] { return cluster.get_log(writer_id).opened.has_value(); });
+    cluster.get_node(0).handle_request({writer_id, ingest::CloseRequest{}});
+    return cluster.get_log(writer_id).opened.value();
+  };
+  const ingest::OpenedReply during_error = reopen_stream();
+  EXPECT_EQ(during_error.resume_offset, 0U);
+  EXPECT_TRUE(during_error.may_restore_prefix);
+  cluster.get_disk(0).get_conditions() = {};
+  cluster.run_for(11s);  // The scrub reads damaged copies again every 10 s.
+  EXPECT_EQ(reopen_stream().resume_offset, 300'000U);
+}
+
 class UnreadablePrefixTest : public ReadErrorTest {
  protected:
   // Only server 0 holds the prefix, so it was never committed.

@@ -1,6 +1,7 @@
 #include "upload/client/client.h"
 
 #include <algorithm>
+#include <map>
 
 #include "upload/client/admission_state.h"
 #include "upload/client/report_sender.h"
@@ -9,6 +10,11 @@
 
 namespace haul::upload {
 namespace {
+
+struct PendingReservation {
+  Reservation reservation;
+  ReservationHandler handler;
+};
 
 // An authenticated message after this much silence ends an outage.
 constexpr Duration kMinOutageTime = 2s;
@@ -67,14 +73,15 @@ class Client::Implementation final : private Task, private mptcp::StreamObserver
   }
   [[nodiscard]] const ConnectionPool& get_pool() const { return pool_; }
 
-  void reserve_ordinal(std::string name, std::uint64_t recorded_epoch, ReservationHandler handler) {
-    reservation_ = std::make_unique<Reservation>(std::move(name), recorded_epoch);
-    reservation_handler_ = std::move(handler);
+  void reserve_ordinal(const std::string& name, std::uint64_t recorded_epoch,
+                       ReservationHandler handler, Ordinal known_ordinal) {
+    reservations_.insert_or_assign(
+        name, PendingReservation{{name, recorded_epoch, known_ordinal}, std::move(handler)});
     request_processing();
   }
 
-  void cancel_reservation() {
-    reservation_.reset();
+  void cancel_reservation(const std::string& name) {
+    reservations_.erase(name);
     request_processing();
   }
 
@@ -132,10 +139,7 @@ class Client::Implementation final : private Task, private mptcp::StreamObserver
     for (const ReceivedMessage& message : messages) {
       sender_.handle_message(now, message);
       const auto* reply = std::get_if<UploadReply>(&message.body);
-      if (reply == nullptr || !reservation_) continue;
-      if (auto ordinal = reservation_->handle_reply(now, pool_, *reply)) {
-        finish_reservation(now, *ordinal);
-      }
+      if (reply != nullptr) handle_reservation_reply(now, *reply);
     }
     if (was_silent && pool_.get_last_message_time() == now) queue_.extend_deadline(now);
   }
@@ -145,9 +149,11 @@ class Client::Implementation final : private Task, private mptcp::StreamObserver
     sender_.set_min_priority(admission_.get_min_priority());
   }
 
-  void finish_reservation(TimePoint now, const Expected<Ordinal>& ordinal) {
-    reservation_.reset();
-    std::exchange(reservation_handler_, nullptr)(now, ordinal);
+  void handle_reservation_reply(TimePoint now, const UploadReply& reply) {
+    for (auto entry = reservations_.begin(); entry != reservations_.end(); ++entry) {
+      if (const auto ordinal = entry->second.reservation.handle_reply(now, pool_, reply))
+        return reservations_.extract(entry).mapped().handler(now, *ordinal);
+    }
   }
 
   void check_deadline(TimePoint now) {
@@ -179,7 +185,7 @@ class Client::Implementation final : private Task, private mptcp::StreamObserver
   }
 
   void supervise_pool(TimePoint now) {
-    const bool is_busy = !queue_.get_pending_uploads().empty() || reservation_;
+    const bool is_busy = !queue_.get_pending_uploads().empty() || !reservations_.empty();
     if (is_busy != std::exchange(was_busy_, is_busy)) {
       close_time_ = is_busy || !idle_timeout_ ? kNever : now + *idle_timeout_;
     }
@@ -195,7 +201,8 @@ class Client::Implementation final : private Task, private mptcp::StreamObserver
     pool_.supervise_connections(now, is_busy && !admission_.is_waiting());
     if (const std::optional<Error> refusal = pool_.take_refusal()) {
       queue_.fail_pending_uploads(*refusal);
-      if (reservation_) finish_reservation(now, make_unexpected(*refusal));
+      for (const auto& [name, pending] : std::exchange(reservations_, {}))
+        pending.handler(now, make_unexpected(*refusal));
     }
   }
 
@@ -215,8 +222,8 @@ class Client::Implementation final : private Task, private mptcp::StreamObserver
   }
 
   void send_messages(TimePoint now) {
-    if (reservation_) {
-      reservation_->send_request(now, pool_, [this] { return sender_.allocate_handle(); });
+    for (auto& [name, pending] : reservations_) {
+      pending.reservation.send_request(now, pool_, [this] { return sender_.allocate_handle(); });
     }
     update_admission(now);
     admission_.send_heartbeats(now, pool_);
@@ -259,8 +266,7 @@ class Client::Implementation final : private Task, private mptcp::StreamObserver
   ConnectionPool pool_;
   Sender sender_;
   AdmissionState admission_;
-  std::unique_ptr<Reservation> reservation_;
-  ReservationHandler reservation_handler_;
+  std::map<std::string, PendingReservation> reservations_;  // By name.
   ClientDriver::Timer timer_;
   ReportSender reports_{driver_.get_endpoint(), [this] { return get_status(); }};
   TimePoint last_process_time_;
@@ -285,12 +291,14 @@ void Client::set_priority(UploadId id, Priority priority) {
 
 void Client::cancel_upload(UploadId id) { implementation_->modify_queue().cancel_upload(id); }
 
-void Client::reserve_ordinal(std::string name, std::uint64_t recorded_epoch,
-                             ReservationHandler handler) {
-  implementation_->reserve_ordinal(std::move(name), recorded_epoch, std::move(handler));
+void Client::reserve_ordinal(const std::string& name, std::uint64_t recorded_epoch,
+                             ReservationHandler handler, Ordinal known_ordinal) {
+  implementation_->reserve_ordinal(name, recorded_epoch, std::move(handler), known_ordinal);
 }
 
-void Client::cancel_reservation() { implementation_->cancel_reservation(); }
+void Client::cancel_reservation(const std::string& name) {
+  implementation_->cancel_reservation(name);
+}
 
 void Client::set_interface_policy(mptcp::InterfacePolicy policy) {
   if (policy == implementation_->get_pool().get_interface_policy()) return;

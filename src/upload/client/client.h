@@ -117,10 +117,12 @@ class Client {
   // No further event names `id`. The server keeps the committed prefix. Ignores an unknown id.
   void cancel_upload(UploadId id);
   // Reserves the next ordinal of `name`, or an epoch above `recorded_epoch` if `name` is empty.
-  // Retries until a server grants it or refuses permanently. Replaces an unanswered request, whose
-  // handler is then never called.
-  void reserve_ordinal(std::string name, std::uint64_t recorded_epoch, ReservationHandler handler);
-  void cancel_reservation();
+  // Retries until a server grants it or refuses permanently. Replaces an unanswered request for the
+  // same `name`, whose handler is then never called. See ingest::ReserveRequest for
+  // `known_ordinal`.
+  void reserve_ordinal(const std::string& name, std::uint64_t recorded_epoch,
+                       ReservationHandler handler, Ordinal known_ordinal = {});
+  void cancel_reservation(const std::string& name);
 
   void set_interface_policy(mptcp::InterfacePolicy policy);
   // Replaces ClientConfig::servers, as after a host name has been resolved.

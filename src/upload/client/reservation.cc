@@ -18,7 +18,7 @@ void Reservation::send_request(TimePoint now, ConnectionPool& pool,
   for (Connection* connection : pool.get_connections()) {
     if (std::ranges::count(connection_ids_, connection->get_id()) > 0) continue;
     connection_ids_.push_back(connection->get_id());
-    connection->queue_message(ReserveOrdinal{handle_, recorded_epoch_, name_});
+    connection->queue_message(ReserveOrdinal{handle_, recorded_epoch_, name_, 0, known_ordinal_});
   }
 }
 

@@ -10,8 +10,8 @@ namespace haul::upload {
 
 class Reservation {
  public:
-  Reservation(std::string name, std::uint64_t recorded_epoch)
-      : name_(std::move(name)), recorded_epoch_(recorded_epoch) {}
+  Reservation(std::string name, std::uint64_t recorded_epoch, Ordinal known_ordinal)
+      : name_(std::move(name)), recorded_epoch_(recorded_epoch), known_ordinal_(known_ordinal) {}
 
   // Sends the request on each connection that has not carried it.
   void send_request(TimePoint now, ConnectionPool& pool,
@@ -23,6 +23,7 @@ class Reservation {
  private:
   std::string name_;
   std::uint64_t recorded_epoch_;
+  Ordinal known_ordinal_;
   Handle handle_ = 0;  // 0 while no request is unanswered.
   std::vector<ConnectionId> connection_ids_;
   TimePoint first_failure_time_ = kNever;

@@ -83,6 +83,19 @@ TEST_F(SourceTest, AnEpochIsRequestedUntilAServerGrantsIt) {
   EXPECT_EQ(result, 1U);
 }
 
+TEST_F(SourceTest, ReservationsOfDifferentNamesRunTogether) {
+  start_hosts({make_path(10, 50ms)});
+  std::vector<std::string> granted_names;
+  for (const char* name : {"log", "cancelled", ""}) {
+    client_->reserve_ordinal(name, 1, [&, name](TimePoint, const Expected<Ordinal>& ordinal) {
+      if (ordinal) granted_names.emplace_back(name);
+    });
+  }
+  client_->cancel_reservation("cancelled");
+  run_until(2s);
+  EXPECT_EQ(granted_names, (std::vector<std::string>{"", "log"}));
+}
+
 TEST_F(SourceTest, AnIdleFollowedFileHoldsNothingAndDoesNotTimeOut) {
   start_hosts({make_path(10, 50ms)});
   const auto source = enqueue_growing("log", 100, false);

@@ -28,6 +28,9 @@ struct ReserveRequest {
   std::uint64_t recorded_epoch = 0;        // The reserved epoch is higher.
   upload::VersionId upload_id{};           // For ReservedReply::stored_size.
   std::uint64_t known_session_number = 0;  // For upload::kSessionName: the ordinal is higher.
+  // With a name and a recorded_epoch, an agent checks whether the name has an attempt above this
+  // one, without the steps. Agents before 0.3.1 send none.
+  upload::Ordinal known_ordinal;
 };
 
 // Several writers of one version may overlap. The request may wait for admission.

@@ -62,7 +62,8 @@ struct ReserveOrdinal {
   std::uint64_t recorded_epoch = 0;
   std::string name;
   std::uint64_t known_session_number = 0;  // For kSessionName: the ordinal is higher.
-  HAUL_FIELDS(handle, recorded_epoch, name, known_session_number)
+  Ordinal known_ordinal;                   // See ingest::ReserveRequest.
+  HAUL_FIELDS(handle, recorded_epoch, name, known_session_number, known_ordinal)
 };
 
 // Opens `handle` unless it is open, and attaches this connection to it. The server seals nothing

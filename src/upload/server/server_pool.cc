@@ -78,8 +78,12 @@ void ServerPool::handle_message(TimePoint now, SessionId id, const ReserveOrdina
   const Expected<> result =
       reserve.name.empty() ? Expected<>() : validate_upload_name(reserve.name);
   if (result) {
-    context_.requests.emplace_back(ingest::ReserveRequest{
-        truck_->name, reserve.name, reserve.recorded_epoch, {}, reserve.known_session_number});
+    context_.requests.emplace_back(ingest::ReserveRequest{truck_->name,
+                                                          reserve.name,
+                                                          reserve.recorded_epoch,
+                                                          {},
+                                                          reserve.known_session_number,
+                                                          reserve.known_ordinal});
   }
   finish_step(*entry, result);
 }

@@ -162,10 +162,12 @@ struct WriteStatus {
   // The truck has moved to another entry server. A stager then asks for a chunk, once, and the
   // witness on its server reports that the chunk is not recorded yet.
   bool needs_chunk = false;
+  bool is_damaged = false;  // It stores bytes beyond held_size, which a later read may return.
   HAUL_FIELDS(request_number, sent_offset, eligibility, phase, held_size, accepted_size,
               released_size, required_size, prefix_digest, hash_state, seal, removal_count,
               is_repairing, refusal, appended_state, is_unrepairable, superseding_epoch,
-              awaits_quorum, is_only_fenced, is_id_unknown, is_stageable, chunk_state, needs_chunk)
+              awaits_quorum, is_only_fenced, is_id_unknown, is_stageable, chunk_state, needs_chunk,
+              is_damaged)
 };
 
 // The replica has read back this much of its copy. Until it has read all, it completes no attempt
@@ -174,6 +176,11 @@ struct WriteStatus {
 struct CheckProgress {
   std::uint64_t checked_size = 0;
   HAUL_FIELDS(checked_size)
+};
+
+// The replica may commit, but sends no WriteStatus until a quorum has let it adopt its copy.
+struct AdoptionNotice {
+  HAUL_FIELDS()
 };
 
 // One server's durable record of a version.
@@ -240,8 +247,9 @@ struct DeleteReply {
 struct GrantRequest {
   VersionKey key;  // From make_reservation_key().
   upload::Ordinal ordinal;
-  bool needs_history = false;  // Only the replicas know what `ordinal` must exceed.
-  HAUL_FIELDS(key, ordinal, needs_history)
+  bool needs_history = false;                // Only the replicas know what `ordinal` must exceed.
+  std::optional<upload::Ordinal> max_bound;  // See find_highest_ordinal().
+  HAUL_FIELDS(key, ordinal, needs_history, max_bound)
 };
 
 struct GrantReply {
@@ -445,11 +453,12 @@ struct QueryReply {
   HAUL_FIELDS(payload)
 };
 
-using MessageBody = std::variant<WriteRequest, WriteStatus, SyncRequest, SyncReply, GrantRequest,
-                                 GrantReply, ChangesRequest, ChangesReply, ListRequest, ListReply,
-                                 ReadRequest, ReadReply, QueryRequest, QueryReply, MapNotice,
-                                 CheckProgress, VoteRequest, VoteReply, EpochNotice, EpochsRequest,
-                                 EpochsReply, DeleteRequest, DeleteReply, UnknownAlternative>;
+using MessageBody =
+    std::variant<WriteRequest, WriteStatus, SyncRequest, SyncReply, GrantRequest, GrantReply,
+                 ChangesRequest, ChangesReply, ListRequest, ListReply, ReadRequest, ReadReply,
+                 QueryRequest, QueryReply, MapNotice, CheckProgress, VoteRequest, VoteReply,
+                 EpochNotice, EpochsRequest, EpochsReply, DeleteRequest, DeleteReply,
+                 AdoptionNotice, UnknownAlternative>;
 
 struct PeerMessage {
   OperationId operation_id = 0;
@@ -480,6 +489,7 @@ struct ServerCondition {
   bool is_recovered_voter = false;             // See Voter.
   std::optional<std::uint64_t> access_digest;  // See fleet::AccessControl.
   bool has_handed_over_records = false;        // See Audit.
+  bool works_without_etcd = false;             // It may lack a lease, but is not lost.
 
   [[nodiscard]] bool shares_cluster(const ServerCondition& other) const {
     return cluster_id && cluster_id == other.cluster_id;
@@ -490,7 +500,8 @@ struct ServerCondition {
   HAUL_FIELDS(cluster_id, map_version, map_fingerprint, is_caught_up, is_rebuilding, is_congested,
               health, is_map_durable, is_rebuild_local, has_lost_data, unix_seconds,
               clock_lead_seconds, is_in_check_period, manifest_announcement, archive,
-              has_seen_retention_rules, is_recovered_voter, access_digest, has_handed_over_records)
+              has_seen_retention_rules, is_recovered_voter, access_digest, has_handed_over_records,
+              works_without_etcd)
 };
 
 // Each keeps its own order, so that replies and small files do not wait behind bulk data.

@@ -268,6 +268,9 @@ void reserve_ordinal(Context& context, const ingest::ReserveRequest& request,
       request.name.empty() ? request.recorded_epoch == 0 : request.name != upload::kSessionName;
   GrantRequest grant{storage::make_reservation_key(request.truck, request.name), *first,
                      needs_history};
+  // An agent would take a higher bound for a later file of the name, and rename its own.
+  if (request.recorded_epoch > 0)
+    grant.max_bound = {request.known_ordinal.value | ((1U << Ordinal::kStepBits) - 1)};
   context.start_operation(
       std::make_unique<ReserveOperation>(context, std::move(grant), std::move(callback)));
 }

@@ -114,9 +114,9 @@ void WriteOperation::mark_changed() {
 }
 
 void WriteOperation::send_changes() {
+  date_seal();
   if (staged_ || is_backfilling_) apply_statuses();
   is_changed_ = false;
-  date_seal();
   for (WriteFollower& follower : followers_) {
     if (!follower.send_requests(context_, stream_)) {
       resources_.blocked_operations[{follower.get_server(), stream_.channel}].insert(get_id());
@@ -185,6 +185,7 @@ void WriteOperation::handle_reply(ServerId sender, MessageBody& body) {
   if (const auto* progress = std::get_if<CheckProgress>(&body)) {
     return report_check_progress(rank, progress->checked_size);
   }
+  if (std::holds_alternative<AdoptionNotice>(body)) return quorum_.mark_adopting(rank);
   if (status == nullptr || !follower->handle_status(*status)) return;
   const std::optional<WriteStatus>& previous = quorum_.get_status(rank);
   // A damaged extent is replaced as a whole, so its replica collects bytes without a commit.
@@ -396,6 +397,8 @@ void WriteOperation::report_open(std::uint64_t committed_size,
   if (committed_offset_ < known_committed_offset_ && !may_restore_commit && !is_early) {
     context_.record_lost_commit(stream_.opening.key, known_committed_offset_, committed_offset_);
   }
+  // A read error may end, and a stream's truck cannot send those bytes again.
+  reply.may_restore_prefix |= quorum_.get_highest(&WriteStatus::is_damaged);
   if (AppendWindow& window = stream_.window; reply.resume_offset > window.get_end()) {
     window.restart_at(reply.resume_offset);
     if (reply.resume_state) window.add_hash_state(*reply.resume_state);
@@ -512,9 +515,8 @@ bool WriteOperation::needs_new_epoch() const {
   };
   return quorum_.count_statuses(
              [](const WriteStatus& status) { return status.eligibility.needs_new_epoch; }) == 1 &&
-         quorum_.count_statuses(
-             [](const WriteStatus& status) { return status.eligibility.may_commit; }) > 0 &&
-         ordinal.get_epoch() > 0 && ordinal.value % (1U << upload::Ordinal::kStepBits) == 0 &&
+         quorum_.has_eligible_replica() && ordinal.get_epoch() > 0 &&
+         ordinal.value % (1U << upload::Ordinal::kStepBits) == 0 &&
          std::ranges::count_if(followers_, is_silent) == 1 && count_working_followers() == 1;
 }
 

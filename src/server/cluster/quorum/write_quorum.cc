@@ -41,6 +41,12 @@ bool WriteQuorum::is_completed() const {
   return is_committed;
 }
 
+bool WriteQuorum::has_eligible_replica() const {
+  return std::ranges::count(is_adopting_, true) > 0 ||
+         count_statuses([](const WriteStatus& status) { return status.eligibility.may_commit; }) >
+             0;
+}
+
 bool WriteQuorum::can_restore_commit() const {
   std::uint64_t size =
       std::min(get_highest(&WriteStatus::held_size), get_highest(&WriteStatus::required_size));

@@ -11,7 +11,10 @@ class WriteQuorum {
 
   void set_status(std::size_t rank, std::optional<WriteStatus> status) {
     statuses_[rank] = std::move(status);
+    is_adopting_[rank] = false;
   }
+  // See AdoptionNotice.
+  void mark_adopting(std::size_t rank) { is_adopting_[rank] = true; }
   std::uint64_t exchange_checked_size(std::size_t rank, std::uint64_t size) {
     return std::exchange(checked_sizes_[rank], size).value_or(0);
   }
@@ -42,6 +45,8 @@ class WriteQuorum {
     return count_statuses([](const WriteStatus&) { return true; }) >=
            get_quorum_size(replica_count_);
   }
+  // A replica has reported that it may commit this attempt.
+  [[nodiscard]] bool has_eligible_replica() const;
   // One replica holds bytes beyond the commit that an earlier writer may have committed, and
   // another may yet fetch them. One that refuses writes would not take them from the truck either.
   [[nodiscard]] bool can_restore_commit() const;
@@ -72,6 +77,7 @@ class WriteQuorum {
   std::size_t replica_count_;
   std::array<std::optional<WriteStatus>, kReplicaCount> statuses_;
   std::array<std::optional<std::uint64_t>, kReplicaCount> checked_sizes_;
+  std::array<bool, kReplicaCount> is_adopting_{};
 };
 
 }  // namespace haul::cluster

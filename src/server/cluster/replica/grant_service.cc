@@ -28,7 +28,8 @@ void GrantService::handle_request(const Requester& requester, const GrantRequest
     return context_.send_reply(requester,
                                GrantReply{.ordinal = request.ordinal, .failure = failure});
   }
-  queue->second.push_back({requester, {.ordinal = request.ordinal}, request.needs_history});
+  queue->second.push_back(
+      {requester, {.ordinal = request.ordinal}, request.needs_history, request.max_bound});
   if (is_new) start_grant(queue);
 }
 
@@ -50,7 +51,7 @@ void GrantService::start_grant(Queues::iterator queue) {
   }
   if (!queue->first.name.empty()) {
     return find_highest_ordinal(
-        context_, queue->first,
+        context_, queue->first, queue->second.front().max_bound,
         [this, queue, lacks_history](const Expected<upload::Ordinal>& highest) {
           if (!highest) return finish_grant(queue, highest.error());
           // An agent's epoch has too few steps to skip the unknown ones.

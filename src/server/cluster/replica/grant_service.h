@@ -18,6 +18,7 @@ class GrantService {
     Requester requester;
     GrantReply reply;
     bool needs_history = false;
+    std::optional<upload::Ordinal> max_bound;
   };
   using Queues = std::map<VersionKey, std::vector<PendingGrant>>;
 

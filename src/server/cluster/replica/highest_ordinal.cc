@@ -12,22 +12,20 @@ void read_name_marker(Context& context, const catalog::SegmentQuery& query, uplo
   find_cataloged(
       context, query.root, {catalog::make_name_marker(query.root.truck, query.name.value_or(""))},
       SegmentReader::kUpload,
-      [highest, bound = query.root.root.highest_ordinal,
-       callback](const Expected<catalog::CatalogedVersions>& found) {
-        if (!found) return callback(std::max(highest, bound));
+      [highest, callback](const Expected<catalog::CatalogedVersions>& found) {
+        if (!found) return callback(make_unexpected(found.error()));
         callback(std::max(
             highest, found->front().value_or(catalog::CatalogedVersion()).state.reserved_ordinal));
       });
 }
 
-// While the segments cannot be read, the root's highest ordinal stands for theirs.
 void read_segments(Context& context, const catalog::SegmentQuery& query, upload::Ordinal highest,
                    const Callback<upload::Ordinal>& callback) {
   if (highest >= query.root.root.highest_ordinal) return callback(highest);
   list_cataloged(
       context, query, SegmentReader::kUpload,
       [=, &context, next_query = query](const Expected<catalog::SegmentPage>& page) mutable {
-        if (!page) return callback(next_query.root.root.highest_ordinal);
+        if (!page) return callback(make_unexpected(page.error()));
         for (const catalog::CatalogedVersion& version : page->versions)
           highest = std::max(highest, version.state.get_highest_ordinal());
         if (!page->is_truncated) return read_name_marker(context, next_query, highest, callback);
@@ -54,14 +52,20 @@ void read_page(Context& context, const storage::ScanQuery& query, upload::Ordina
 }  // namespace
 
 void find_highest_ordinal(Context& context, const VersionKey& key,
+                          std::optional<upload::Ordinal> max_bound,
                           Callback<upload::Ordinal> callback) {
   read_page(
       context, {.truck = key.truck, .name = key.name}, {},
-      [&context, key, callback = std::move(callback)](const Expected<upload::Ordinal>& highest) {
+      [&context, key, max_bound,
+       callback = std::move(callback)](const Expected<upload::Ordinal>& highest) {
         const std::optional<storage::AgedRoot> root = context.store.find_catalog_root(key.truck);
         if (!highest || !root || key.name == upload::kSessionName) return callback(highest);
-        read_segments(context, {.root = *root, .name = key.name, .includes_reservations = true},
-                      *highest, callback);
+        read_segments(
+            context, {.root = *root, .name = key.name, .includes_reservations = true}, *highest,
+            [max_bound, callback,
+             bound = root->root.highest_ordinal](const Expected<upload::Ordinal>& result) {
+              callback(result || bound > max_bound.value_or(bound) ? result : bound);
+            });
       });
 }
 

@@ -5,8 +5,10 @@
 
 namespace haul::cluster {
 
-// Reads every version of key.name. `callback` runs as an event.
+// Reads every version of key.name. While the segments cannot be read, the result is an upper bound,
+// or an error if that would exceed `max_bound`. `callback` runs as an event.
 void find_highest_ordinal(Context& context, const VersionKey& key,
+                          std::optional<upload::Ordinal> max_bound,
                           Callback<upload::Ordinal> callback);
 
 }  // namespace haul::cluster

@@ -3,11 +3,11 @@
 #include <functional>
 
 #include "base/prefetch.h"
+#include "server/cluster/core/attempt_state.h"
 #include "server/cluster/quorum/segment_reads.h"
 #include "server/cluster/quorum/sync_operation.h"
 #include "server/cluster/replica/highest_ordinal.h"
 #include "server/storage/upload_table.h"
-#include "upload/protocol/recording.h"
 
 namespace haul::cluster {
 namespace {
@@ -65,11 +65,6 @@ bool may_use_object(const UploadRecord& record) {
           !copy.is_damaged() && !copy.is_mismatched());
 }
 
-std::optional<storage::DeclaredLabels> declare_labels(const WriteOpening& opening) {
-  if (opening.labels.empty()) return std::nullopt;
-  return storage::DeclaredLabels{{opening.ordinal}, opening.labels};
-}
-
 // As that of a `send`, which is the same each time.
 bool has_derived_id(const VersionKey& key, const UploadState& attempt_state) {
   return attempt_state.expected_sha256 &&
@@ -97,6 +92,14 @@ bool is_stageable(const UploadRecord& record, const storage::Attempt& attempt) {
          (record.copy.is_absent() || record.find_copy_owner() == attempt);
 }
 
+// A lookup that finds no Seal also finds any tombstone of the state's latest attempt, and thus of
+// every later one. See models/cataloged_tombstone.m.
+bool may_lack_tombstone(const UploadState& state, const storage::Attempt& attempt,
+                        const storage::CatalogRoot& root) {
+  return attempt.ordinal <= root.highest_removed_ordinal &&
+         (state.unsealed_root_number < root.number || attempt < state.latest_attempt);
+}
+
 bool would_drop_event(const UploadState& state, const storage::Attempt& attempt) {
   return state.completions.size() == storage::kMaxCompletionCount &&
          !state.completions.front().is_notified && state.find_completion(attempt) == nullptr;
@@ -121,22 +124,13 @@ ReplicaWriter::ReplicaWriter(Services& services, ServerId entry_server, Operatio
       entry_server_(entry_server),
       operation_id_(operation_id),
       partition_(context_.placement->get_partition(opening.key.truck)),
-      attempt_state_{.latest_attempt = {opening.ordinal},
-                     .expected_size = opening.expected_size,
-                     .expected_sha256 = opening.expected_sha256,
-                     .modification_time_ns = opening.modification_time_ns,
-                     .recording_start_ns = upload::estimate_recording_start(
-                         opening.recording_start_ns, opening.modification_time_ns),
-                     .declared_labels = declare_labels(opening)},
+      attempt_state_(make_attempt_state(opening)),
       checks_order_(opening.checks_order),
       id_origin_(opening.id_origin),
       purpose_(opening.is_urgent ? storage::WriterPurpose::kUrgentUpload
                                  : storage::WriterPurpose::kUpload),
       role_(opening.role),
-      record_{opening.key} {
-  attempt_state_.is_start_estimated =
-      attempt_state_.recording_start_ns != opening.recording_start_ns;
-}
+      record_{opening.key} {}
 
 ReplicaWriter::~ReplicaWriter() { services_.buffered_bytes -= early_bytes_; }
 
@@ -186,7 +180,8 @@ void ReplicaWriter::handle_cataloged_version(
     const Expected<std::optional<catalog::CatalogedVersion>>& found) {
   const upload::Ordinal ordinal = attempt_state_.latest_attempt.ordinal;
   if (!found) {
-    const bool may_be_removed = ordinal <= root.highest_removed_ordinal;
+    const bool may_be_removed =
+        may_lack_tombstone(record_.state, attempt_state_.latest_attempt, root);
     if (!may_be_removed && !needs_id_check(root)) return end_catalog_check({});
     // A new id would repeat a file whose completion the agent has missed.
     status_.is_id_unknown = !may_be_removed && !root.may_have_completion(ordinal) &&
@@ -253,7 +248,7 @@ void ReplicaWriter::find_superseding_epoch() {
   const std::uint64_t epoch = attempt_state_.latest_attempt.ordinal.get_epoch();
   if (context_.store.get_highest_epoch(get_key().truck) <= epoch) return;
   is_reading_name_ = true;
-  find_highest_ordinal(context_, get_key(),
+  find_highest_ordinal(context_, get_key(), /*max_bound=*/std::nullopt,
                        bind_callback([this, epoch](const Expected<upload::Ordinal>& highest) {
                          is_reading_name_ = false;
                          if (!highest) return refuse_writes(highest.error());
@@ -457,6 +452,8 @@ void ReplicaWriter::adopt_copy() {
   };
   // A truck that has the bytes would otherwise send them again, so its upload need not wait.
   const bool needs_current = !is_file(get_key(), attempt_state_);
+  if (services_.copies.get_eligibility(partition_).may_commit)
+    context_.send_message(entry_server_, operation_id_, AdoptionNotice{});
   exchange_state(context_, get_key(), attempt_state_, needs_current,
                  [this, writer = weak_from_this(), handle_record](Expected<UploadState> state) {
                    if (writer.expired()) return;
@@ -541,10 +538,7 @@ void ReplicaWriter::seal_version() {
                      storage::describe_upload(get_key()))});
   }
   sealing_ = Step::kRunning;
-  UploadState state = attempt_state_;
-  state.modification_time_ns = std::max(state.modification_time_ns, seal.modification_time_ns);
-  state.seal = seal.seal;
-  state.completions = {{state.latest_attempt, seal.unix_seconds}};
+  UploadState state = add_completion(attempt_state_, seal);
   auto handle_result = bind_callback([this](const Expected<UploadRecord>& record) {
     sealing_ = record ? Step::kSucceeded : Step::kFailed;
     if (!record && record.error().cause != ErrorCause::kCancelled) refuse_writes(record.error());
@@ -626,6 +620,7 @@ bool ReplicaWriter::send_status() {
   }
   if (!seal_ || record_.state.seal != seal_->seal) status.seal = record_.state.seal;
   status.removal_count = record_.state.removal_count;
+  status.is_damaged = record_.copy.is_damaged();
   describe_prefix(status);
   if (role_ != WriteRole::kReplica) describe_chunks(status);
   const bool is_last = status.phase != AttemptPhase::kOpen || !is_loaded_;

@@ -53,28 +53,38 @@ void PolicyClient::set_interface_policy(const mptcp::InterfacePolicy& policy) {
 
 void PolicyClient::start_reservation(const std::string& name) {
   const bool needs_epoch = instances_.should_reserve_epoch();
-  if (is_reserving_ || (!needs_epoch && !instances_.needs_order_check(name))) return;
-  is_reserving_ = true;
+  if (!needs_epoch && !instances_.needs_order_check(name)) return;
   const std::string reserved_name = needs_epoch ? "" : name;
+  if (!reserving_names_.insert(reserved_name).second) return;
   client_.reserve_ordinal(
       reserved_name, instances_.get_recorded_epoch(),
       [this, reserved_name](TimePoint, const Expected<upload::Ordinal>& ordinal) {
         handle_reservation(reserved_name, ordinal);
-      });
+      },
+      instances_.find_known_ordinal(reserved_name));
 }
 
 void PolicyClient::cancel_unused_reservation() {
-  const bool is_unused = is_reserving_ && uploads_.empty();
-  if (!std::exchange(is_reservation_unused_, is_unused) || !is_unused) return;
-  client_.cancel_reservation();
-  is_reserving_ = is_reservation_unused_ = false;
+  const bool is_unused = reserving_names_.contains("") && uploads_.empty();
+  const bool cancels_epoch = std::exchange(is_reservation_unused_, is_unused) && is_unused;
+  if (cancels_epoch) is_reservation_unused_ = false;
+  std::erase_if(reserving_names_, [&](const std::string& name) {
+    const auto has_name = [&](const auto& entry) {
+      return entry.second.source->get_description().name == name;
+    };
+    const bool is_needed = name.empty() ? !cancels_epoch
+                                        : instances_.needs_order_check(name) &&
+                                              std::ranges::any_of(uploads_, has_name);
+    if (!is_needed) client_.cancel_reservation(name);
+    return !is_needed;
+  });
 }
 
 bool PolicyClient::is_failing() const { return failure_count_ >= kMaxConsecutiveFailureCount; }
 
 void PolicyClient::handle_reservation(const std::string& name,
                                       const Expected<upload::Ordinal>& ordinal) {
-  is_reserving_ = false;
+  reserving_names_.erase(name);
   if (ordinal) {
     name.empty() ? instances_.set_epoch(ordinal->get_epoch())
                  : instances_.check_order(name, *ordinal);
@@ -83,8 +93,11 @@ void PolicyClient::handle_reservation(const std::string& name,
     return;
   }
   error_handler_(ordinal.error());
-  for (const auto& [id, upload] : std::exchange(uploads_, {})) {
-    client_.cancel_upload(id);
+  for (auto entry = uploads_.begin(); entry != uploads_.end();) {
+    const auto candidate = entry++;
+    if (!name.empty() && candidate->second.source->get_description().name != name) continue;
+    client_.cancel_upload(candidate->first);
+    const Upload upload = std::move(uploads_.extract(candidate).mapped());
     ++failure_count_;
     upload.handler({.kind = upload::EventKind::kFailed, .error = ordinal.error()}, false);
   }

@@ -2,6 +2,7 @@
 #pragma once
 
 #include <map>
+#include <set>
 
 #include "truck/agent/core/rules.h"
 #include "truck/agent/state/instance_table.h"
@@ -29,7 +30,8 @@ class PolicyClient {
   void cancel_upload(const upload::Source& source);
   // An upload is about to start, so the connection and the epoch need not wait for it.
   void prepare_upload() { start_reservation({}); }
-  // Cancels a reservation that has had no upload since the previous call.
+  // Cancels the order checks that no upload awaits, and an epoch's reservation that has had no
+  // upload since the previous call.
   void cancel_unused_reservation();
   void set_interface_policy(const mptcp::InterfacePolicy& policy);
   void clear_failures() { failure_count_ = 0; }
@@ -54,7 +56,8 @@ class PolicyClient {
   };
 
   void handle_event(TimePoint now, const upload::UploadEvent& event);
-  // Asks a server for what the upload `name` needs before it can take an ordinal, one at a time.
+  // Asks a server for what the upload `name` needs before it can take an ordinal. One name's check
+  // may wait for the archive or a replica, so the other reservations run beside it.
   void start_reservation(const std::string& name);
   // `name` is empty for an epoch.
   void handle_reservation(const std::string& name, const Expected<upload::Ordinal>& ordinal);
@@ -67,7 +70,7 @@ class PolicyClient {
   mptcp::InterfacePolicy interface_policy_;
   upload::Client client_;
   std::map<upload::UploadId, Upload> uploads_;
-  bool is_reserving_ = false;
+  std::set<std::string> reserving_names_;  // Empty for an epoch.
   bool is_reservation_unused_ = false;
   std::optional<Error> outage_error_;
   TimePoint next_outage_log_time_;

@@ -298,6 +298,16 @@ bool InstanceTable::needs_order_check(const std::string& name) const {
          });
 }
 
+upload::Ordinal InstanceTable::find_known_ordinal(const std::string& name) const {
+  if (!needs_order_check(name)) return {};
+  upload::Ordinal known{UINT64_MAX};
+  for (const std::uint64_t number : numbers_by_name_.at(name)) {
+    if (unconfirmed_numbers_.contains(number))
+      known = std::min(known, get_record(number).highest_name_ordinal);
+  }
+  return known;
+}
+
 void InstanceTable::check_order(const std::string& name, upload::Ordinal reserved_ordinal) {
   if (!needs_order_check(name)) return;
   for (const std::uint64_t number : numbers_by_name_.at(name)) {

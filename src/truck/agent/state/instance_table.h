@@ -81,6 +81,9 @@ class InstanceTable {
   void confirm_order(std::uint64_t number);
   // An instance waits for check_order().
   [[nodiscard]] bool needs_order_check(const std::string& name) const;
+  // The highest attempt of `name` with which check_order() supersedes no instance. Unassigned
+  // unless needs_order_check().
+  [[nodiscard]] upload::Ordinal find_known_ordinal(const std::string& name) const;
   // `reserved_ordinal` is the next step after the highest attempt that the servers know under
   // `name`.
   void check_order(const std::string& name, upload::Ordinal reserved_ordinal);
