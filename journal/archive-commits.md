@@ -80,7 +80,7 @@ across zones, before it tries the chunks. Reading the chunks first needs a hedge
 ## Not done
 
 - 10,000 seeds. Only 150 ran on the final rules, from 4000 on, and passed; of 120 before them, two failed and are fixed (the opening above, and an audit that missed the limit). One (1029 of the first version) showed an agent that opened an older generation of a log after a newer one; it involved no chunk, and I did not trace it.
-- A rebuild recovers no bytes from chunks, even those of a complete file. They stay until the file is sent again or erased.
+- A rebuild recovered no bytes from chunks, even those of a complete file. [It does now](bugs/rebuild_denies_file_in_chunks.md).
 - The fallback's bound ran with 27 trucks, not with 15 GB per server. Real S3, and docks above 400 Mbit/s, where 24 MiB per round trip of a PUT will limit one file, were not measured.
 
 ## When an upload is replicated instead

@@ -33,12 +33,14 @@ struct ChunkLimits {
   bool operator==(const ChunkLimits&) const = default;
 };
 
-// The bytes of a version between two hash states.
+// The bytes of a version between two hash states. The last chunk of a file has no bytes, but the
+// state that its completion stores, so that a rebuild can restore a file that is not yet exported.
 struct Chunk {
   upload::VersionKey key;
   storage::Attempt attempt;
   Sha256State start_state;
   Sha256State end_state;
+  std::optional<storage::UploadState> completed_state;
 };
 
 enum class ChunkSupport : std::uint8_t {

@@ -39,6 +39,13 @@ void ChunkWriter::add_staged_state(const Sha256State& state) {
                context_.now + (is_resumed ? std::min(interval, kResumedChunkInterval) : interval));
 }
 
+// The replicas refuse a Seal that does not match.
+void ChunkWriter::add_completed_state(const UploadState& state) {
+  if (!last_chunk_ && state.seal &&
+      storage::ChunkSet{attempt_, cut_state_}.matches_seal(*state.seal))
+    last_chunk_ = {state, {.start_time = context_.now}};
+}
+
 void ChunkWriter::cut_chunk() {
   chunks_.push_back(
       {std::exchange(cut_state_, staged_state_), staged_state_, {.start_time = context_.now}});
@@ -74,6 +81,11 @@ void ChunkWriter::send_requests(bool should_flush) {
                            std::move(callback));
     });
   }
+  if (!last_chunk_) return;
+  send_request(last_chunk_->request, [this](Callback<> callback) {
+    archive_.write_chunk({key_, attempt_, cut_state_, cut_state_, last_chunk_->completed_state},
+                         weak_from_this(), std::move(callback));
+  });
 }
 
 // A request is destroyed only after its success, or with this writer.
@@ -103,7 +115,7 @@ bool ChunkWriter::is_failing() const {
            (!request.has_succeeded &&
             context_.now - request.start_time >= archive_.get_limits().fallback_delay);
   };
-  return (check_ && is_late(*check_)) ||
+  return (check_ && is_late(*check_)) || (last_chunk_ && is_late(last_chunk_->request)) ||
          std::ranges::any_of(chunks_, is_late, &PendingChunk::request);
 }
 

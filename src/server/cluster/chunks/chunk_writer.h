@@ -21,6 +21,8 @@ class ChunkWriter : public std::enable_shared_from_this<ChunkWriter> {
   // Sends the requests that are due. With `should_flush`, no staged byte waits for further ones.
   // Precondition: two replicas store the attempt's ChunkSet.
   void send_requests(bool should_flush);
+  // Adds the last chunk, once and only after the bytes of `state.seal` are cut. See catalog::Chunk.
+  void add_completed_state(const UploadState& state);
   // Lists the chunks once they reach `size`.
   void request_check(std::uint64_t size) { requested_check_size_ = size; }
 
@@ -28,7 +30,13 @@ class ChunkWriter : public std::enable_shared_from_this<ChunkWriter> {
   [[nodiscard]] const Sha256State& get_written_state() const { return written_state_; }
   // A listing has had every chunk up to it.
   [[nodiscard]] std::uint64_t get_checked_size() const { return checked_size_; }
-  [[nodiscard]] bool awaits_archive() const { return !chunks_.empty() || check_; }
+  // The archive has not acknowledged the last chunk.
+  [[nodiscard]] bool awaits_last_chunk() const {
+    return last_chunk_ && !last_chunk_->request.has_succeeded;
+  }
+  [[nodiscard]] bool awaits_archive() const {
+    return !chunks_.empty() || check_ || awaits_last_chunk();
+  }
   // A request has failed, or has taken ChunkLimits::fallback_delay.
   [[nodiscard]] bool is_failing() const;
   // When the next chunk ends at the latest.
@@ -47,6 +55,11 @@ class ChunkWriter : public std::enable_shared_from_this<ChunkWriter> {
     Request request;
   };
 
+  struct LastChunk {
+    UploadState completed_state;
+    Request request;
+  };
+
   void cut_chunk();
   // Calls `send` with the callback for the reply, if `request` is due.
   void send_request(Request& request, const std::function<void(Callback<>)>& send);
@@ -60,8 +73,9 @@ class ChunkWriter : public std::enable_shared_from_this<ChunkWriter> {
   const std::function<void()> handle_change_;
 
   Sha256State written_state_;
-  std::deque<PendingChunk> chunks_;  // They follow written_state_.
-  Sha256State cut_state_;            // Where the next chunk starts.
+  std::deque<PendingChunk> chunks_;      // They follow written_state_.
+  std::optional<LastChunk> last_chunk_;  // At cut_state_.
+  Sha256State cut_state_;                // Where the next chunk starts.
   Sha256State staged_state_;
   TimePoint cut_time_ = kNever;
   std::optional<Request> check_;  // Of written_state_, which does not advance meanwhile.

@@ -3,6 +3,7 @@
 #include <algorithm>
 #include <utility>
 
+#include "server/cluster/core/attempt_state.h"
 #include "server/cluster/core/wall_clocks.h"
 
 namespace haul::cluster {
@@ -116,13 +117,16 @@ void StagedWrite::advance_write(bool should_flush) {
   const std::uint64_t file_size = stream_.opening.expected_size;
   writer_->send_requests((own_status && own_status->needs_chunk) ||
                          (staged_size == end_offset && (should_flush || end_offset == file_size)));
-  if (writer_->get_written_state().byte_count == file_size) {
-    writer_->request_check(file_size);
-    writer_->send_requests(/*should_flush=*/false);
-  }
+  const bool has_dated_seal = stream_.seal && stream_.is_seal_dated;
+  if (has_dated_seal && staged_size >= file_size)
+    writer_->add_completed_state(
+        add_completion(make_attempt_state(stream_.opening), *stream_.seal));
+  if (writer_->get_written_state().byte_count == file_size) writer_->request_check(file_size);
+  writer_->send_requests(/*should_flush=*/false);
   send_record(writer_->get_written_state());
-  stream_.withholds_seal = !stream_.seal || committed_size_ < file_size ||
-                           writer_->get_checked_size() < file_size || staged_size < file_size;
+  stream_.withholds_seal = !has_dated_seal || writer_->awaits_last_chunk() ||
+                           committed_size_ < file_size || writer_->get_checked_size() < file_size ||
+                           staged_size < file_size;
 }
 
 bool StagedWrite::is_completed() const {

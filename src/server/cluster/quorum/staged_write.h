@@ -3,8 +3,9 @@
 //   open       The entry server and a quorum show that the version has no other bytes.
 //   stage      Two replicas store the attempt's empty ChunkRecord. The entry server syncs bytes.
 //   commit     The archive acknowledges a chunk and all earlier ones; two replicas store the
-//   record. complete   A listing has every chunk; the entry server's copy and a witness take the
-//   Seal.
+//              record.
+//   complete   A listing has every chunk, and the archive has the completed state; the entry
+//              server's copy and a witness take the Seal.
 #pragma once
 
 #include "server/cluster/chunks/chunk_writer.h"

@@ -7,6 +7,7 @@
 #include <algorithm>
 #include <functional>
 #include <map>
+#include <set>
 
 #include "base/codec.h"
 #include "base/tagged_codec.h"
@@ -50,7 +51,7 @@ std::optional<ChunkName> parse_chunk_key(std::string_view directory, const std::
   }
   const Expected<Sha256Digest> start_sha256 = parse_sha256(parts[3]);
   const Expected<Sha256Digest> end_sha256 = parse_sha256(parts[4]);
-  if (!start_sha256 || !end_sha256 || name.start.size >= name.end.size ||
+  if (!start_sha256 || !end_sha256 || name.start.size > name.end.size ||
       name.end.size - name.start.size > catalog::kMaxChunkSize) {
     return std::nullopt;
   }
@@ -101,6 +102,29 @@ std::vector<ChunkName> find_chunk_chain(std::vector<ChunkName> names, const stor
     return chain;
   }
   return {};
+}
+
+const ChunkName* find_chain_end(std::span<const ChunkName> names) {
+  std::multimap<upload::Seal, const ChunkName*> names_by_start;
+  for (const ChunkName& name : names) names_by_start.emplace(name.start, &name);
+  std::set<upload::Seal> prefixes{to_prefix({})};
+  const ChunkName* end = nullptr;
+  for (const auto& [start, name] : names_by_start) {
+    if (!prefixes.contains(start)) continue;
+    prefixes.insert(name->end);
+    if (end == nullptr || name->end.size >= end->end.size) end = name;
+  }
+  return end;
+}
+
+storage::UploadState make_chain_state(const ChunkName& end, const ChunkHeader& header) {
+  storage::UploadState state{.latest_attempt = end.attempt, .chunk_sets = {{end.attempt}}};
+  if (!header.end_state || to_prefix(*header.end_state) != end.end) return state;
+  state.chunk_sets.front().hash_state = header.end_state;
+  const std::optional<storage::UploadState>& completed = header.completed_state;
+  const bool is_complete =
+      completed && completed->seal == end.end && completed->latest_attempt == end.attempt;
+  return is_complete ? storage::merge_states(state, *completed) : state;
 }
 
 }  // namespace haul::exporter

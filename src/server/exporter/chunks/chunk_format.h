@@ -9,6 +9,7 @@
 #pragma once
 
 #include <optional>
+#include <span>
 #include <string>
 #include <vector>
 
@@ -22,7 +23,10 @@ inline constexpr std::size_t kMaxChunkHeaderSize = 8 * kKibibyte;
 struct ChunkHeader {
   upload::VersionKey key;  // For the scrub, after the loss of the index.
   Sha256State start_state;
-  HAUL_FIELDS(key, start_state)
+  // For a rebuild. Release 0.3.0 wrote neither. See catalog::Chunk.
+  std::optional<Sha256State> end_state;
+  std::optional<storage::UploadState> completed_state;
+  HAUL_FIELDS(key, start_state, end_state, completed_state)
 };
 
 // What a key says about its chunk.
@@ -48,5 +52,10 @@ Expected<SharedBytes> verify_chunk(const ChunkName& name, const SharedBytes& con
 // Consecutive chunks from the one with `offset` to the end of `set`. Empty if one is missing.
 std::vector<ChunkName> find_chunk_chain(std::vector<ChunkName> names, const storage::ChunkSet& set,
                                         std::uint64_t offset);
+// Of the chunks of one attempt, the last of the longest chain from offset 0. Null if none starts
+// there.
+const ChunkName* find_chain_end(std::span<const ChunkName> names);
+// What a rebuild can restore from the header of that chunk.
+storage::UploadState make_chain_state(const ChunkName& end, const ChunkHeader& header);
 
 }  // namespace haul::exporter

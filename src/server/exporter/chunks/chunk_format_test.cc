@@ -43,6 +43,30 @@ TEST_F(ChunkFormatTest, ChainSkipsOtherContentsAttemptsAndDeadEnds) {
   EXPECT_THAT(list_chain_ends(names, "abXdef", 3), testing::IsEmpty());
 }
 
+TEST_F(ChunkFormatTest, RebuildRestoresOnlyAChainFromOffsetZero) {
+  std::vector names{make_name("abcd", "abcd"), make_name("ab", "abcd"), make_name("abX", "abXdef")};
+  EXPECT_EQ(find_chain_end(names), nullptr);
+  names.push_back(make_name("", "ab"));
+  ASSERT_EQ(find_chain_end(names), &names[0]);
+
+  const storage::Attempt attempt{{1}};
+  const ChunkHeader last{
+      key_, hash_text("abcd"), hash_text("abcd"),
+      storage::UploadState{.latest_attempt = attempt,
+                           .seal = names[0].end,
+                           .completions = {{attempt, 1}},
+                           .declared_labels = storage::DeclaredLabels{
+                               attempt, {{"key", std::string(upload::kMaxLabelsSize, 'v')}}}}};
+  EXPECT_LE(encode_chunk_header(last).size(), kMaxChunkHeaderSize);
+  EXPECT_TRUE(make_chain_state(names[0], last).is_complete());
+  EXPECT_EQ(make_chain_state(names[3], last).get_known_size(), 0U);
+  const storage::UploadState prefix = make_chain_state(names[3], {key_, {}, hash_text("ab")});
+  EXPECT_EQ(prefix.get_known_size(), 2U);
+  EXPECT_FALSE(prefix.seal);
+  // As release 0.3.0 wrote it.
+  EXPECT_EQ(make_chain_state(names[3], {key_}).get_known_size(), 0U);
+}
+
 TEST_F(ChunkFormatTest, VerificationRefusesAlteredAndTruncatedContent) {
   const ChunkName name = make_name("ab", "abcd");
   Buffer content = encode_chunk_header({key_, hash_text("ab")});

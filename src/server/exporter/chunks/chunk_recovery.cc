@@ -25,39 +25,67 @@ class ChunkRecovery final : public Operation<> {
   }
 
  private:
+  // The chunk whose header is read for an attempt.
+  struct SelectedChunk {
+    ChunkName name;
+    bool ends_chain = false;
+  };
+
   void handle_page(const KeyPage& page) {
     for (const std::string& key : page.keys) {
-      if (keys_.empty() || !keys_.back().starts_with(key.substr(0, key.rfind('/') + 1)))
-        keys_.push_back(key);
+      const std::size_t slash_offset = key.rfind('/');
+      std::optional<ChunkName> name =
+          parse_chunk_key(key.substr(0, key.rfind('/', slash_offset - 1) + 1), key);
+      if (!name) continue;
+      if (!names_.empty() && !names_.back().key.starts_with(key.substr(0, slash_offset + 1)))
+        select_chunk();
+      names_.push_back(std::move(*name));
     }
     if (page.is_truncated) return start(page.keys.back());
-    run_steps(keys_.size(), kMaxConcurrentRestoreCount,
+    if (!names_.empty()) select_chunk();
+    run_steps(chunks_.size(), kMaxConcurrentRestoreCount,
               bind_step([this](std::size_t index, const Callback<>& callback) {
                 context_.target->get_object(
-                    keys_[index], 0, kMaxChunkHeaderSize,
+                    chunks_[index].name.key, 0, kMaxChunkHeaderSize,
                     bind_step([this, index, callback](const Expected<ObjectRange>& object) {
-                      restore_attempt(keys_[index], object, callback);
+                      restore_attempt(chunks_[index], object, callback);
                     }));
               }),
               bind_step([this](const Expected<>& result) { finish(result); }));
   }
 
+  void select_chunk() {
+    const ChunkName* end = find_chain_end(names_);
+    chunks_.push_back({end != nullptr ? *end : names_.front(), end != nullptr});
+    names_.clear();
+  }
+
   // A chunk that is deleted or damaged must not stop the rebuild.
-  void restore_attempt(const std::string& object_key, const Expected<ObjectRange>& object,
+  void restore_attempt(const SelectedChunk& chunk, const Expected<ObjectRange>& object,
                        const Callback<>& callback) {
     if (!object)
       return callback(object.error().is_temporary() ? get_outcome(object) : Expected<>());
     const std::optional<ChunkHeader> header = decode_chunk_header(object->bytes.view);
-    if (!header) return callback({});
-    const std::optional<ChunkName> name = parse_chunk_key(
-        make_chunk_directory(context_.archive.get_layout(), header->key), object_key);
-    if (!name) return callback({});
-    context_.coordinator.commit_state(
-        header->key, {.latest_attempt = name->attempt, .chunk_sets = {{name->attempt}}}, callback);
+    if (!header || !chunk.name.key.starts_with(
+                       make_chunk_directory(context_.archive.get_layout(), header->key)))
+      return callback({});
+    context_.store.find_record(
+        header->key,
+        bind_step([this, &chunk, header, callback](const Expected<storage::UploadRecord>& record) {
+          if (!record) return callback(get_outcome(record));
+          const storage::Attempt& attempt = chunk.name.attempt;
+          // A Seal or a later attempt that this disk still has may be of other bytes.
+          const bool restores_bytes =
+              chunk.ends_chain && !record->state.seal && record->state.latest_attempt <= attempt;
+          context_.coordinator.commit_state(
+              header->key, make_chain_state(chunk.name, restores_bytes ? *header : ChunkHeader()),
+              callback);
+        }));
   }
 
   Context& context_;
-  std::vector<std::string> keys_;  // One chunk of each attempt.
+  std::vector<ChunkName> names_;  // Of the attempt that the listing has reached.
+  std::vector<SelectedChunk> chunks_;
 };
 
 }  // namespace

@@ -48,13 +48,14 @@ class ChunkPut final : public Operation<> {
 
   void read_data() {
     if (const Expected<> need = check_need(); !need) return finish(need);
+    if (get_size() == 0) return hash_payload({});
     read_payload(context_.store, chunk_.key, chunk_.start_state.byte_count, get_size(),
                  bind_success_step([this](Payload payload) { hash_payload(std::move(payload)); }));
   }
 
   void hash_payload(Payload payload) {
-    const SharedBytes header =
-        SharedBytes::take(encode_chunk_header({chunk_.key, chunk_.start_state}));
+    const SharedBytes header = SharedBytes::take(encode_chunk_header(
+        {chunk_.key, chunk_.start_state, chunk_.end_state, chunk_.completed_state}));
     payload.chunks.insert(payload.chunks.begin(), header);
     payload.size += header.size();
     context_.jobs.submit(
