@@ -6,13 +6,12 @@ from harness import wait_until
 from harness.etcd import Etcd
 from harness.local_cluster import LocalCluster
 from harness.ports import reserve_port
-from test_expected_failures import check_promise, expect_failure
 
 EXIT_UNAVAILABLE = 75
 
 
 @pytest.mark.threaded
-@expect_failure()
+@pytest.mark.parametrize("has_trigger", [True, False])
 def test_working_server_without_etcd_cannot_be_declared_lost(testbed, has_trigger):
     etcd = Etcd(testbed)
     cluster = LocalCluster(testbed, 4, "--etcd", etcd.url)
@@ -31,6 +30,9 @@ def test_working_server_without_etcd_cannot_be_declared_lost(testbed, has_trigge
     cluster.save_files(server, 8)
     cluster.check_saved_files(server)
     result = testbed.run_haul("cluster", "remove", "--lost", server["name"], "--etcd", etcd.url)
-    assert result.returncode in (0, EXIT_UNAVAILABLE), result.stderr
-    check_promise(result.returncode == EXIT_UNAVAILABLE,
-                  f"a server that is ready and saves files is declared lost: {result.stdout}")
+    assert result.returncode == EXIT_UNAVAILABLE, result.stdout + result.stderr
+
+    cluster.kill_server(server)
+    wait_until(lambda: not has_lease(), "the lease's end")
+    result = testbed.run_haul("cluster", "remove", "--lost", server["name"], "--etcd", etcd.url)
+    assert result.returncode == 0, result.stderr

@@ -15,7 +15,7 @@ An independent review found this argument sound.
 
 **Further refusals that were considered.**
 
-- While peers reach the server, although it has no lease. A restarted replica then merges its records anyway, so this prevents a wrong answer only during that catch-up.
+- While peers reach the server, although it has no lease. A restarted replica then merges its records anyway, so this prevents a wrong answer only during that catch-up. [It was added later](working_server_is_declared_lost.md).
 - While its peer address accepts a connection. A replacement host with the same address would block the declaration for good, and the script's server is stopped.
 - While another replica has an empty or old disk. That is exactly when the cluster waits, and so the reason for the command.
 - Answering "unavailable" for every unknown name of those partitions afterwards. Nothing records which names the server had, so `list` would never work again.

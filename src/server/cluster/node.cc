@@ -212,6 +212,10 @@ ingest::Route Node::find_route(const std::string& truck, ingest::SessionActivity
 
 void Node::add_busy_time(Duration time) { components_->health.add_busy_time(time); }
 
+void Node::set_works_without_etcd(bool works_without_etcd) {
+  components_->context.condition.works_without_etcd = works_without_etcd;
+}
+
 std::shared_ptr<const Placement> Node::get_placement() const {
   return components_->context.placement;
 }
@@ -245,7 +249,8 @@ ServerReport Node::get_report() const {
       .needed_holders = components.audit.list_needed_holders(),
       .is_first_scan_running = components.audit.is_first_scan_running(),
       .down_peers = components.health.list_peers_of_outage(),
-      .is_current = context.placement && !components.catch_up_state.has_stale_retained_partition()};
+      .is_current = context.placement && !components.catch_up_state.has_stale_retained_partition(),
+      .peers_without_etcd = components.health.list_peers_without_etcd()};
 }
 
 NodeStatus Node::get_status(TimePoint now) const {

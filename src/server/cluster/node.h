@@ -98,6 +98,8 @@ class Node final : public Task, public catalog::Coordinator {
                                          ingest::SessionActivity activity) const;
   // Of the busiest thread that uploads pass through, since the previous call.
   void add_busy_time(Duration time);
+  // See ServerCondition.
+  void set_works_without_etcd(bool works_without_etcd);
   // Null until a map is known. The object is immutable, so other threads may use it.
   [[nodiscard]] std::shared_ptr<const Placement> get_placement() const;
   [[nodiscard]] ClusterTime estimate_time() const;

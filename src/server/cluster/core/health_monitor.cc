@@ -161,6 +161,19 @@ std::set<ServerId> HealthMonitor::list_peers_of_outage() const {
   return list_down_peers(kDownSilence);
 }
 
+std::set<ServerId> HealthMonitor::list_peers_without_etcd() const {
+  std::set<ServerId> peers;
+  for (const ServerId peer : context_.links.list_peers()) {
+    const PeerLink& link = *context_.links.find_link(peer);
+    if (link.get_condition().works_without_etcd &&
+        link.get_condition().shares_cluster(context_.condition) &&
+        context_.now - link.get_condition_time() < kDownSilence) {
+      peers.insert(peer);
+    }
+  }
+  return peers;
+}
+
 std::size_t HealthMonitor::count_down_members() const {
   return static_cast<std::size_t>(
       std::ranges::count_if(context_.links.list_peers(), [&](ServerId peer) {

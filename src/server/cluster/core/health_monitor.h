@@ -26,6 +26,8 @@ class HealthMonitor {
   [[nodiscard]] bool is_down(ServerId peer) const;
   // The servers that are down, once two have been silent for longer than a restart takes.
   [[nodiscard]] std::set<ServerId> list_peers_of_outage() const;
+  // Those that have just reported that they work, but cannot renew their lease.
+  [[nodiscard]] std::set<ServerId> list_peers_without_etcd() const;
   void describe_health(NodeStatus& status) const;
 
  private:

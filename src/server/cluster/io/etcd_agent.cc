@@ -39,7 +39,7 @@ EtcdAgent::EtcdAgent(EtcdConfig config, std::string server_name, Duration replac
 void EtcdAgent::set_node_view(NodeView node) {
   const auto get_news = [](const NodeView& view) {
     return std::tie(view.cluster_id, view.report.is_alive, view.report.finished_epoch,
-                    view.report.down_peers);
+                    view.report.down_peers, view.report.peers_without_etcd);
   };
   const std::scoped_lock lock(mutex_);
   has_news_ |= get_news(node) != get_news(node_);
@@ -50,6 +50,11 @@ void EtcdAgent::set_node_view(NodeView node) {
 EtcdStatus EtcdAgent::get_status() const {
   const std::scoped_lock lock(mutex_);
   return status_;
+}
+
+bool EtcdAgent::is_lease_overdue(TimePoint now) const {
+  const std::scoped_lock lock(mutex_);
+  return now >= overdue_time_;
 }
 
 void EtcdAgent::run_rounds(const std::stop_token& stop_token) {
@@ -68,6 +73,7 @@ void EtcdAgent::run_rounds(const std::stop_token& stop_token) {
       if (!result) spdlog::warn("map changes are suspended: {}", result.error().message);
     }
     lock.lock();
+    if (result && node.report.is_alive) overdue_time_ = now + 2 * kRoundInterval;
     status_.is_reachable = result.has_value();
     status_.failure = result ? "" : result.error().message;
     wakeup_.wait_for(lock, stop_token, kRoundInterval, [&] { return has_news_; });

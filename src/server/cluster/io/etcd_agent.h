@@ -36,6 +36,8 @@ class EtcdAgent {
 
   void set_node_view(NodeView node);
   [[nodiscard]] EtcdStatus get_status() const;
+  // True from well before the lease ends, and before the first one.
+  [[nodiscard]] bool is_lease_overdue(TimePoint now) const;
 
  private:
   void run_rounds(const std::stop_token& stop_token);
@@ -63,9 +65,10 @@ class EtcdAgent {
 
   mutable std::mutex mutex_;
   std::condition_variable_any wakeup_;
-  NodeView node_;          // Guarded by mutex_.
-  bool has_news_ = false;  // Guarded by mutex_.
-  EtcdStatus status_;      // Guarded by mutex_.
+  NodeView node_;           // Guarded by mutex_.
+  bool has_news_ = false;   // Guarded by mutex_.
+  EtcdStatus status_;       // Guarded by mutex_.
+  TimePoint overdue_time_;  // Guarded by mutex_.
   std::jthread thread_;
 };
 

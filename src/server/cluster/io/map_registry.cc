@@ -19,6 +19,7 @@ constexpr std::string_view kFirstScanWord = "first_scan";
 constexpr std::string_view kNeededHolderWord = "needs";
 constexpr std::string_view kRefusedPeerWord = "refuses";
 constexpr std::string_view kDownPeerWord = "misses";
+constexpr std::string_view kPeerWithoutEtcdWord = "hears";
 constexpr std::string_view kCurrentWord = "current";
 constexpr Duration kAliveLifetime = 5s;
 constexpr int kMaxChangeAttemptCount = 10;
@@ -39,6 +40,9 @@ std::string format_report(const cluster::ServerReport& report) {
   }
   for (const cluster::ServerId peer : report.down_peers) {
     text += fmt::format(" {} {}", kDownPeerWord, peer);
+  }
+  for (const cluster::ServerId peer : report.peers_without_etcd) {
+    text += fmt::format(" {} {}", kPeerWithoutEtcdWord, peer);
   }
   if (report.is_current) text += fmt::format(" {}", kCurrentWord);
   return text;
@@ -63,6 +67,9 @@ void parse_report(const std::string& text, cluster::ServerReport& report) {
     report.is_current |= word == kCurrentWord;
     if (cluster::ServerId peer = 0; word == kDownPeerWord && numbers >> peer) {
       report.down_peers.insert(peer);
+    }
+    if (cluster::ServerId peer = 0; word == kPeerWithoutEtcdWord && numbers >> peer) {
+      report.peers_without_etcd.insert(peer);
     }
     if (cluster::ServerId holder = 0; word == kNeededHolderWord && numbers >> holder) {
       report.needed_holders.insert(holder);

@@ -29,6 +29,25 @@ Expected<> require_no_lease(const ServerReports& reports, const std::string& nam
                     name);
 }
 
+// A server may work without reaching etcd. Its peers' reports say so until shortly after its end.
+Expected<> wait_for_silence(MapRegistry& registry, const std::string& name) {
+  const TimePoint deadline = runtime::read_clock() + kLeaseTimeout;
+  for (;; std::this_thread::sleep_for(kPollInterval)) {
+    const Expected<ServerReports> reports = registry.read_reports();
+    HAUL_TRY(reports);
+    const auto witness = std::ranges::find_if(*reports, [&](const auto& entry) {
+      return entry.second.is_alive &&
+             entry.second.peers_without_etcd.contains(cluster::compute_server_id(name));
+    });
+    if (witness == reports->end()) return {};
+    if (runtime::read_clock() < deadline) continue;
+    return make_error(ErrorCause::kUnavailable,
+                      "server {} cannot reach etcd, but works and answers {}, so it is not lost; "
+                      "restore its access to etcd, or stop it",
+                      name, witness->first);
+  }
+}
+
 }  // namespace
 
 Expected<> initialize_cluster(MapRegistry& registry, const ClusterMap& map) {
@@ -49,6 +68,7 @@ Expected<> initialize_cluster(MapRegistry& registry, const ClusterMap& map) {
 
 Expected<ClusterMap> start_addition(MapRegistry& registry, const cluster::ServerEntry& server,
                                     const std::string& lost_name) {
+  if (!lost_name.empty()) HAUL_TRY(wait_for_silence(registry, lost_name));
   // A server takes its lease shortly after it is ready, or after the map has its new addresses.
   const TimePoint deadline = runtime::read_clock() + kLeaseTimeout;
   for (;; std::this_thread::sleep_for(kPollInterval)) {
@@ -68,6 +88,7 @@ Expected<ClusterMap> start_addition(MapRegistry& registry, const cluster::Server
 }
 
 Expected<ClusterMap> start_drain(MapRegistry& registry, const std::string& name, bool is_lost) {
+  if (is_lost) HAUL_TRY(wait_for_silence(registry, name));
   return registry.change_map(
       [&](const ClusterMap& map, const ServerReports& reports) -> Expected<ClusterMap> {
         const cluster::ServerEntry* server = map.find_server(name);

@@ -188,7 +188,10 @@ void Service::process(TimePoint now) {
   next_report_time_ = now + kReportInterval;
   node_->add_busy_time(cpu_meter_.take_busy_time(now));
   log_changes();
-  if (etcd_agent_) etcd_agent_->set_node_view(get_node_view());
+  if (!etcd_agent_) return;
+  NodeView view = get_node_view();
+  node_->set_works_without_etcd(view.report.is_alive && etcd_agent_->is_lease_overdue(now));
+  etcd_agent_->set_node_view(std::move(view));
 }
 
 TimePoint Service::get_next_deadline() const { return node_->get_next_deadline(); }

@@ -38,6 +38,8 @@ struct ServerReport {
   std::set<ServerId> down_peers;
   // It is a current replica wherever it is not gaining, which none is while a cluster starts.
   bool is_current = false;
+  // See HealthMonitor::list_peers_without_etcd().
+  std::set<ServerId> peers_without_etcd;
 };
 
 // By server name. A server without an entry has been missing for the replacement timeout.
