@@ -21,6 +21,7 @@ const
   CHECKED_SOURCE_COUNT: 2;      -- merging from this many checked replicas replaces the read
   REPORT_STANDING: true;        -- false: any peer counts as a source of history
   CURSOR_ONLY_WHEN_CHECKED: true;
+  UNCOMMITTED_IS_STORED: true;  -- a read whose commits find no quorum still stores the entries on its own disk
   UNFILLED_READS_ALL: true;     -- such a disk reads every manifest, unless it merges a verified one
   REPORT_UNFILLED: true;        -- until then, it is no source of history
   FILL_ONLY_FROM_CHECKED: true; -- it is not filled while one of its verified sources is unchecked
@@ -176,6 +177,11 @@ ruleset r: Replica do alias server: servers[r]; disk: hosts[r].disk do
   rule "read the manifests beyond the cursor" is_running() & has_pass(r) ==> begin
     for f: File do for s: Replica do if f > disk.cursor & f <= file_count then store_file(s, f, 1); end; end; end;
     disk.cursor := file_count;
+    raise_standing(r, CHECKED);
+  end;
+
+  rule "read the manifests beyond the cursor, without a quorum" is_running() & has_pass(r) ==> begin
+    for f: File do if UNCOMMITTED_IS_STORED & f > disk.cursor & f <= file_count then store_file(r, f, 1); end; end;
     raise_standing(r, CHECKED);
   end;
 

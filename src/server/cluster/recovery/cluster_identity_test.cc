@@ -163,6 +163,14 @@ TEST(RebuildTest, AMemberWithHistoryNeedsAQuorumOnlyForItsOwnTrucks) {
   EXPECT_FALSE(restore_state(replicas[0]));
   state.manifest = {.revision = 1, .number = 1, .stream = 7};
   EXPECT_EQ(restore_state(other_index), RestoreOutcome::kUncommitted);
+  state.manifest->revision = 2;
+  EXPECT_EQ(restore_state(replicas[0]), RestoreOutcome::kUncommitted);
+  EXPECT_TRUE(includes_state(cluster.find_record(replicas[0], file).state, state));
+  const auto restore_root = std::bind_front(&Node::restore_state, &cluster.get_node(replicas[0]),
+                                            storage::make_root_key(file.key.truck),
+                                            UploadState{.catalog_root = storage::CatalogRoot{1}});
+  EXPECT_EQ(cluster.wait_for_result<RestoreOutcome>(restore_root), RestoreOutcome::kUncommitted);
+  EXPECT_TRUE(cluster.get_store(replicas[0]).find_catalog_root(file.key.truck));
   cluster.get_node(other_index).set_rebuilding(true);
   EXPECT_FALSE(restore_state(other_index));
 }

@@ -106,24 +106,33 @@ void IndexRestoration::restore_version(const catalog::Version& version,
 
 // The replicas of other trucks read the same manifests. A cursor needs a commit of each entry,
 // since its writer may not have made one yet, except in the time-keyed stream, whose writers have
-// stopped.
+// stopped. One truck without a quorum must not keep the check from ending, so its replicas then
+// only store the entry: none of its others becomes current before it has merged from them.
 void IndexRestoration::merge_version(const catalog::Version& version,
                                      const Callback<RestoreOutcome>& callback) {
   const bool is_full_restore = context_.recovery.is_rebuild_requested() ||
                                context_.recovery.may_lack_history() || metadata_.is_uninitialized();
   const bool is_own = !context_.placement ||
                       context_.placement->get_replicas(version.key.truck).is_source(context_.self);
+  const auto& manifest = version.state.manifest;
+  const bool is_numbered = manifest && manifest->stream != catalog::kTimeKeyedStream;
+  const bool may_stay_uncommitted =
+      context_.placement && (is_numbered || version.state.catalog_root) &&
+      !context_.recovery.is_rebuild_requested() && !metadata_.is_uninitialized();
   const auto commit_entry = [=, this] {
     commit_version(version, [=, this](const Expected<>& result) {
       if (result) return store_version(version, callback);
-      if (is_full_restore || is_own) return callback(make_unexpected(result.error()));
-      callback(RestoreOutcome::kUncommitted);
+      if (!may_stay_uncommitted) return callback(make_unexpected(result.error()));
+      if (!is_own) return callback(RestoreOutcome::kUncommitted);
+      context_.store.merge_missed_state(
+          version.key, version.state,
+          context_.defer_callback([callback](const Expected<storage::UploadRecord>& record) {
+            callback(record.map(
+                [](const storage::UploadRecord&) { return RestoreOutcome::kUncommitted; }));
+          }));
     });
   };
-  const auto& manifest = version.state.manifest;
-  if (is_full_restore || (manifest && manifest->stream != catalog::kTimeKeyedStream)) {
-    return commit_entry();
-  }
+  if (is_full_restore || is_numbered) return commit_entry();
   if (!is_own) return callback(RestoreOutcome::kRestored);
   context_.store.find_record(
       version.key, context_.defer_callback([=](const Expected<storage::UploadRecord>& record) {
