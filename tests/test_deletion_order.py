@@ -9,7 +9,7 @@ from harness import open_route
 from harness.agents import Agent
 from harness.fault_cluster import FAKETIME_LIBRARY
 from harness.mounts import mount_file_system
-from test_expected_failures import check_promise, expect_failure
+from test_expected_failures import check_promise
 
 CONFIG = '[spool]\nmin_free_space = "6MB"\n[[rule]]\npattern = "*.mp4"\nexpendable = true\n'
 CLIP_SIZE = 2 << 20
@@ -49,7 +49,7 @@ def check_deletion_order(testbed, old_clock_s, new_clock_s):
 
 
 @pytest.mark.privileged
-@expect_failure()
+@pytest.mark.parametrize("has_trigger", [False, True])
 def test_unset_clock_of_an_offline_truck_keeps_the_newest_clips(testbed, has_trigger):
     """A4, A23: a day after its last contact the truck has the right date, and a day later none."""
     now = time.time()
@@ -57,7 +57,7 @@ def test_unset_clock_of_an_offline_truck_keeps_the_newest_clips(testbed, has_tri
 
 
 @pytest.mark.privileged
-@expect_failure()
+@pytest.mark.parametrize("has_trigger", [False, True])
 def test_clips_of_a_clock_in_the_far_future_are_deleted_first(testbed, has_trigger):
     """A4, A23: one boot is dated 60 years ahead, and the next one has the right date."""
     now = time.time()

@@ -4,13 +4,15 @@ import itertools
 import signal
 import time
 
+import pytest
+
 from harness import open_route
 from harness.agents import Agent
 from test_drain_results import EXIT_TEMPORARY, start_agent, start_drain, wait_for_polls
-from test_expected_failures import check_promise, expect_failure
+from test_expected_failures import check_promise
 
 
-@expect_failure()
+@pytest.mark.parametrize("has_trigger", [False, True])
 def test_drain_ignores_the_expiry_of_on_request_files(testbed, has_trigger):
     """D7: every file of the spool is `on_request`, so each drain must succeed."""
     expiry = 'expendable = true\nmax_age = "1s"\n' if has_trigger else ""
@@ -25,7 +27,7 @@ def test_drain_ignores_the_expiry_of_on_request_files(testbed, has_trigger):
         check_promise(drain.wait() == 0, drain.describe())
 
 
-@expect_failure()
+@pytest.mark.parametrize("has_trigger", [False, True])
 def test_drain_fails_for_a_recording_that_is_overwritten_in_place(testbed, has_trigger):
     """D7: exit code 0 means that the present recording is saved."""
     agent = start_agent(testbed)

@@ -4,12 +4,12 @@ import pytest
 
 from harness import open_route
 from harness.mounts import mount_exfat
-from test_expected_failures import check_promise, expect_failure
+from test_expected_failures import check_promise
 from test_output_directory import save_text
 
 
 @pytest.mark.privileged
-@expect_failure()
+@pytest.mark.parametrize("has_trigger", [False, True])
 def test_exfat_keeps_the_files_of_directories_that_differ_in_case(testbed, has_trigger):
     """O16: no download replaces other content."""
     route = open_route(testbed, "udp")

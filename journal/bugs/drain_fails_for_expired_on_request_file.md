@@ -8,4 +8,4 @@
 
 **Test.** `test_drain_ignores_the_expiry_of_on_request_files` in `tests/test_drain_loop_recorder.py`.
 
-**Open.**
+**Fix.** Only the deletions of files that a drain waits for are counted.

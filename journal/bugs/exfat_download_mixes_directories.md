@@ -8,4 +8,4 @@
 
 **Test.** `tests/test_output_directory_case.py`.
 
-**Open.**
+**Fix.** The spelling of each directory is checked too, once, and a file below another spelling gets its upload id.

@@ -8,4 +8,4 @@
 
 **Test.** `test_clips_of_a_clock_in_the_far_future_are_deleted_first` in `tests/test_deletion_order.py`.
 
-**Open.**
+**Fix.** A date that is over a minute ahead of a trusted clock is replaced by the discovery too, as is every date of a boot whose clock is not trusted. Without the latter, both kinds of file were discovered in one scan. A followed log keeps such a date.

@@ -8,4 +8,4 @@
 
 **Test.** `test_unset_clock_of_an_offline_truck_keeps_the_newest_clips` in `tests/test_deletion_order.py`.
 
-**Open.**
+**Fix.** The state keeps the latest date of an expendable file, and a scan under an unset clock is dated after it. That alone failed: the old files seemed to be from the future, so they were still settling when the new ones were ready. A deletion now waits up to 5 s for an older file to settle.

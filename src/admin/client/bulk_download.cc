@@ -222,10 +222,12 @@ class Downloader {
       ::futimens(file->descriptor.get(), std::array{time, time}.data());
     }
     const Sha256Digest digest = file->hash.compute_digest();
-    Expected<> publication = directory_.publish_file(name, path, digest, !entry.is_complete());
+    Expected<> publication =
+        directory_.publish_file(name, path, digest, !entry.is_complete(), /*has_upload_id=*/false);
     if (!publication && publication.error().cause == ErrorCause::kInvalidArgument) {
       path = portable_path;
-      publication = directory_.publish_file(name, path, digest, !entry.is_complete());
+      publication =
+          directory_.publish_file(name, path, digest, !entry.is_complete(), /*has_upload_id=*/true);
     }
     return publication.map([&] { return digest; });
   }

@@ -160,6 +160,20 @@ Expected<> OutputDirectory::displace_file(const FileDescriptor& parent, const st
   return {};
 }
 
+// Precedes the creation of the missing ones.
+bool OutputDirectory::has_exact_ancestors(const std::string& path) {
+  for (std::size_t end = path.find('/'); end != std::string::npos; end = path.find('/', end + 1)) {
+    const auto [entry, is_new] = exact_directories_.try_emplace(path.substr(0, end));
+    if (is_new) {
+      const FileDescriptor parent = open_parent(root_, entry->first, /*should_create=*/false);
+      entry->second =
+          read_file_type(parent, entry->first) == 0 || has_exact_name(parent, entry->first);
+    }
+    if (!entry->second) return false;
+  }
+  return true;
+}
+
 Expected<> OutputDirectory::displace_ancestor(const std::string& path) {
   for (std::size_t end = path.find('/'); end != std::string::npos; end = path.find('/', end + 1)) {
     const std::string ancestor = path.substr(0, end);
@@ -171,8 +185,12 @@ Expected<> OutputDirectory::displace_ancestor(const std::string& path) {
 }
 
 Expected<> OutputDirectory::publish_file(const std::string& name, const std::string& path,
-                                         const Sha256Digest& digest, bool is_prefix) {
+                                         const Sha256Digest& digest, bool is_prefix,
+                                         bool has_upload_id) {
   const std::lock_guard lock(*mutex_);
+  if (!has_exact_ancestors(path) && !has_upload_id)
+    return make_error(ErrorCause::kInvalidArgument, "a directory of {:?} has another spelling",
+                      path);
   FileDescriptor parent = open_parent(root_, path, /*should_create=*/true);
   if (!parent.is_valid()) {
     HAUL_TRY(displace_ancestor(path));

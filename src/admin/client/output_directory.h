@@ -30,9 +30,10 @@ class OutputDirectory {
   void remove_partial_file(const std::string& name) const;
   // Another file in its way moves to make_displaced_path(), unless `is_prefix` or it is a damaged
   // copy. Fails with kInvalidArgument if the file system refuses `path`, or has another spelling of
-  // it, or a directory there.
+  // it, or a directory there. With `has_upload_id`, the spelling of its directories may differ.
   [[nodiscard]] Expected<> publish_file(const std::string& name, const std::string& path,
-                                        const Sha256Digest& digest, bool is_prefix);
+                                        const Sha256Digest& digest, bool is_prefix,
+                                        bool has_upload_id);
   // Makes the files durable, and then adds `digests`, by path, to those of earlier runs.
   [[nodiscard]] Expected<> finish(const std::map<std::string, Sha256Digest>& digests);
 
@@ -43,6 +44,7 @@ class OutputDirectory {
         partial_directory_(std::move(partial_directory)) {}
 
   Expected<> displace_file(const FileDescriptor& parent, const std::string& path);
+  bool has_exact_ancestors(const std::string& path);
   Expected<> displace_ancestor(const std::string& path);
   // Deletes the displaced files that this run has written again, with their upload ids.
   void remove_duplicates(const std::map<std::string, Sha256Digest>& digests);
@@ -52,7 +54,8 @@ class OutputDirectory {
   FileDescriptor partial_directory_;
   std::unique_ptr<std::mutex> mutex_ = std::make_unique<std::mutex>();  // For names, and the rest.
   std::map<std::string, std::string> checksum_lines_;                   // By escaped path.
-  std::map<std::string, Sha256Digest> displaced_digests_;               // By former path.
+  std::map<std::string, bool> exact_directories_;  // By path: whether it is listed as spelled.
+  std::map<std::string, Sha256Digest> displaced_digests_;  // By former path.
 };
 
 }  // namespace haul::admin

@@ -171,9 +171,7 @@ void Pipeline::request_full_update() {
 }
 
 void Pipeline::handle_scan_start() {
-  const ClockReading clock = read_clocks_();
-  scan_start_date_ =
-      clock.unix_seconds ? std::chrono::seconds(*clock.unix_seconds) : clock.earliest_time;
+  scan_start_date_ = compute_scan_time(context_.store, read_clocks_());
   unclaimed_records_ = context_.instances.list_unclaimed_records();
   needs_record_cleanup_ = false;
   format1_change_time_ns_.reset();

@@ -32,6 +32,8 @@ struct QueuedFile {
   bool is_requested = false;
 
   [[nodiscard]] bool is_held() const { return rule->is_on_request && !is_requested; }
+  // A drain does not fail if it is deleted.
+  [[nodiscard]] bool is_optional() const { return is_held() || is_temporary; }
   [[nodiscard]] UploadClass get_class(TimePoint now) const {
     if (is_requested)
       return {kMaxPriority, LinkPolicy::kAny,
@@ -39,6 +41,9 @@ struct QueuedFile {
     return {rule->upload_class.priority,
             now < deadline ? rule->upload_class.link_policy : LinkPolicy::kAny,
             rule->upload_class.is_raised};
+  }
+  [[nodiscard]] std::int64_t get_order_time_ns() const {
+    return discovery_time_ns != 0 ? discovery_time_ns : stat.modification_time_ns;
   }
   [[nodiscard]] bool is_bulk() const { return stat.size > kBulkFileSize; }
   // Since 1970; 0 if unknown.

@@ -22,6 +22,7 @@ struct SpoolContext {
   bool may_drop_files = true;  // Delete them unsaved.
   // The size of the files that SpaceReclaimer can delete. It counts only when space is low.
   std::uint64_t expendable_bytes = 0;
+  std::uint64_t awaited_drop_count = 0;  // Its deletions of files that are not optional.
 };
 
 }  // namespace haul::agent

@@ -106,16 +106,33 @@ Duration compute_idle_time(StateStore& store, const std::string& path, const Fil
   return std::max(age, now - std::chrono::seconds(*observation.expiry_start_unix_seconds));
 }
 
+Duration compute_scan_time(StateStore& store, const ClockReading& clock) {
+  const Duration now =
+      clock.unix_seconds ? std::chrono::seconds(*clock.unix_seconds) : clock.earliest_time;
+  const std::int64_t& latest_time_ns = store.get_state().truck.latest_file_time_ns;
+  if (clock.is_confirmed && Duration(latest_time_ns) > now + kClockTolerance)
+    store.edit_truck_state().latest_file_time_ns = now.count();
+  return std::max(now, Duration(latest_time_ns) + 1ns);
+}
+
 std::int64_t find_discovery_time_ns(StateStore& store, const std::string& path,
                                     const FileStat& stat, const ClockReading& clock,
                                     Duration scan_time) {
   const Duration date(stat.modification_time_ns);
   const FirstObservation* stored = find_observation(store, path, stat);
   if (stored != nullptr && stored->discovery_time_ns != 0) return stored->discovery_time_ns;
-  const bool is_from_slow_clock = clock.system_time < clock.earliest_time - kClockTolerance &&
-                                  date <= clock.system_time + kClockTolerance &&
-                                  date >= clock.system_time - clock.uptime - kClockTolerance;
-  if (date >= kMinPlausibleTime && !is_from_slow_clock) return 0;
+  const Duration now = std::chrono::seconds(clock.unix_seconds.value_or(0));
+  const bool is_from_wrong_clock =
+      (!clock.unix_seconds || std::chrono::abs(clock.system_time - now) > kClockTolerance) &&
+      date <= clock.system_time + kClockTolerance &&
+      date >= clock.system_time - clock.uptime - kClockTolerance;
+  const bool is_plausible = date >= kMinPlausibleTime && !is_from_wrong_clock &&
+                            (!clock.unix_seconds || date <= now + kClockTolerance);
+  const Duration time = is_plausible ? date : scan_time;
+  if ((clock.unix_seconds || !is_plausible) &&
+      time.count() > store.get_state().truck.latest_file_time_ns)
+    store.edit_truck_state().latest_file_time_ns = time.count();
+  if (is_plausible) return 0;
   FirstObservation observation =
       stored != nullptr ? *stored : FirstObservation{path, date.count(), clock.run_time / 1ms};
   observation.discovery_time_ns = scan_time.count();

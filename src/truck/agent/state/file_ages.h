@@ -34,8 +34,11 @@ Duration compute_observed_age(StateStore& store, const std::string& path, const 
 Duration compute_idle_time(StateStore& store, const std::string& path, const FileStat& stat,
                            const ClockReading& clock);
 
-// For a file whose date comes from an unset or slow clock, the stored `scan_time` of the first
-// call. Otherwise 0. Times are since 1970.
+// A time that follows those of all files that find_discovery_time_ns() has seen.
+Duration compute_scan_time(StateStore& store, const ClockReading& clock);
+
+// For a file whose date comes from an unset, slow or fast clock, the stored `scan_time` of the
+// first call. Otherwise 0. Times are since 1970.
 std::int64_t find_discovery_time_ns(StateStore& store, const std::string& path,
                                     const FileStat& stat, const ClockReading& clock,
                                     Duration scan_time);

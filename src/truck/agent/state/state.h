@@ -131,7 +131,8 @@ struct TruckState {
   SocketAddress slow_control_server;
   ReservedField previous_boot_id;
   std::vector<Volume> volumes;
-  std::uint64_t gap_count = 0;  // Saved gap records.
+  std::uint64_t gap_count = 0;           // Saved gap records.
+  std::int64_t latest_file_time_ns = 0;  // Of the expendable files; see find_discovery_time_ns().
 
   HAUL_FIELDS(is_paused, time_lower_bound, link_usage, link_bindings, epoch, run_time_ms,
               learned_servers, server_names, format1_change_time_ns, dropped_file_count,
@@ -139,7 +140,7 @@ struct TruckState {
               learned_aliases, last_drop_unix_seconds, exhaustion_report_unix_seconds,
               has_subscribed, confirmed_unix_seconds, clock_steps, boot_id, boot_date_ns,
               confirmed_boot_unix_seconds, slow_control_link, slow_control_server, previous_boot_id,
-              volumes, gap_count)
+              volumes, gap_count, latest_file_time_ns)
   bool operator==(const TruckState&) const = default;
 };
 

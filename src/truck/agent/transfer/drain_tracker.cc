@@ -18,7 +18,10 @@ auto make_key(const FileStat& stat) {
   return std::tuple(stat.device, stat.inode, stat.birth_time_ns);
 }
 
-bool is_optional(const QueuedFile& file) { return file.is_held() || file.is_temporary; }
+// Empty for a file whose writers have not been looked for.
+std::optional<bool> is_settled(FileState state) {
+  return state == FileState::kSettling ? std::optional(false) : std::nullopt;
+}
 
 FileState get_state(const Transfer& transfer) {
   if (transfer.is_held()) return FileState::kHeld;
@@ -35,8 +38,8 @@ bool DrainTracker::start_drain(std::uint64_t id) {
   if (!drains_.contains(id) && drains_.size() == kMaxDrainCount)
     drains_.erase(std::ranges::min_element(
         drains_, {}, [](const auto& entry) { return entry.second.poll_time; }));
-  const auto [entry, is_new] = drains_.try_emplace(
-      id, Drain{context_.now, context_.store.get_state().truck.dropped_file_count});
+  const auto [entry, is_new] =
+      drains_.try_emplace(id, Drain{context_.now, context_.awaited_drop_count});
   entry->second.poll_time = context_.now;
   return is_new;
 }
@@ -54,7 +57,9 @@ auto DrainTracker::Drain::add_file(const std::string& path, const AwaitedFile& f
 auto DrainTracker::Drain::find_file(const std::string& path, const FileStat& stat)
     -> AwaitedFiles::iterator {
   const auto has_inode = [&](AwaitedFiles::iterator entry) {
-    return entry != files.end() && is_same_file(entry->second.stat, stat);
+    return entry != files.end() &&
+           (entry->second.is_settled ? is_unmodified(entry->second.stat, stat)
+                                     : is_same_file(entry->second.stat, stat));
   };
   if (const auto entry = files.find(path); entry != files.end()) {
     FileStat renumbered = entry->second.stat;
@@ -68,12 +73,15 @@ auto DrainTracker::Drain::find_file(const std::string& path, const FileStat& sta
   return files.end();
 }
 
-bool DrainTracker::Drain::update_file(const std::string& path, const QueuedFile& file) {
+bool DrainTracker::Drain::update_file(const std::string& path, const QueuedFile& file,
+                                      std::optional<bool> is_settled) {
   const auto entry = find_file(path, file.stat);
   if (entry == files.end()) return false;
   if (!is_same_file(entry->second.stat, file.stat))
     paths.emplace(make_key(file.stat), entry->first);
-  entry->second = {file.stat, is_optional(file)};
+  entry->second = {.stat = file.stat,
+                   .is_optional = file.is_optional(),
+                   .is_settled = is_settled.value_or(entry->second.is_settled)};
   return true;
 }
 
@@ -111,10 +119,14 @@ void DrainTracker::Drain::release_ended_logs(const std::vector<Transfer*>& trans
 
 void DrainTracker::take_snapshot(Drain& drain) const {
   drain.snapshot_time = context_.now;
-  drain.drop_count = context_.store.get_state().truck.dropped_file_count - drain.drop_count;
+  drain.drop_count = context_.awaited_drop_count - drain.drop_count;
   const auto add_file = [&](const std::string& path, const QueuedFile& file) {
     if (!context_.instances.is_saved(path, file.stat))
-      drain.add_file(path, {file.stat, is_optional(file)});
+      drain.add_file(path,
+                     {.stat = file.stat,
+                      .is_optional = file.is_optional(),
+                      .is_settled = !file.rule->follows &&
+                                    context_.now >= file.modification_time + file.settle_time});
   };
   for (const auto& [path, entry] : backlog_.get_entries()) {
     if (entry.state != FileState::kRetained) add_file(path, entry.file);
@@ -185,14 +197,17 @@ control::DrainStatus DrainTracker::update_drain(std::uint64_t id,
   drain.release_ended_logs(transfers);
   for (auto& [path, file] : drain.files) file.is_present = false;
   for (const auto& [path, entry] : backlog_.get_entries()) {
-    if (entry.state != FileState::kRetained && drain.update_file(path, entry.file))
+    if (entry.state != FileState::kRetained &&
+        drain.update_file(path, entry.file, is_settled(entry.state)))
       add_file(path, entry.file, entry.state);
   }
   for (const Transfer* transfer : transfers) {
     const Generation* log = transfer->get_generation();
-    if (log != nullptr ? drain.update_log(*transfer, *log)
-                       : !transfer->is_saved() &&
-                             drain.update_file(transfer->get_path(), transfer->get_file()))
+    if (log != nullptr
+            ? drain.update_log(*transfer, *log)
+            : !transfer->is_saved() &&
+                  drain.update_file(transfer->get_path(), transfer->get_file(),
+                                    transfer->is_finished() ? std::optional(true) : std::nullopt))
       add_file(transfer->get_name(), transfer->get_file(), get_state(*transfer));
   }
   for (const auto& [key, file] : drain.files) {

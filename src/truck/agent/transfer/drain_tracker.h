@@ -35,6 +35,7 @@ class DrainTracker {
     FileStat stat;
     bool is_optional = false;  // It is held or temporary, so its program may delete it.
     bool is_present = true;    // In the running update.
+    bool is_settled = false;   // So a later write replaces its content.
   };
   struct AwaitedLog {
     std::string path;
@@ -45,7 +46,8 @@ class DrainTracker {
   using AwaitedFiles = std::map<std::string, AwaitedFile>;  // By path.
   struct Drain {
     TimePoint start_time;
-    // The truck's count at the start; from the snapshot on, the files that were dropped until then.
+    // SpoolContext::awaited_drop_count at the start; from the snapshot on, the files that were
+    // dropped until then.
     std::uint64_t drop_count = 0;
     TimePoint poll_time;
     std::optional<TimePoint> snapshot_time;
@@ -56,7 +58,8 @@ class DrainTracker {
     AwaitedFiles::iterator add_file(const std::string& path, const AwaitedFile& file);
     AwaitedFiles::iterator find_file(const std::string& path, const FileStat& stat);
     // Returns false unless the drain covers the file.
-    bool update_file(const std::string& path, const QueuedFile& file);
+    bool update_file(const std::string& path, const QueuedFile& file,
+                     std::optional<bool> is_settled);
     // Returns false unless the drain covers uncommitted bytes of the log.
     bool update_log(const Transfer& transfer, const Generation& log);
     // Their sources may continue as ordinary files, or as other generations.

@@ -12,6 +12,7 @@ namespace {
 constexpr std::size_t kMaxRemovalCount = 4096;
 // With more than this above min_free_space, captures need no room.
 constexpr std::uint64_t kAmpleSpace = 4 * kGibibyte;
+constexpr Duration kMaxSettleWait = 5s;
 // A visit of one file takes about a thousandth of this.
 constexpr Duration kExpiryIntervalPerFile = 500us;
 
@@ -109,7 +110,10 @@ auto SpaceReclaimer::list_oldest_files(
         !is_selected({path, stat, transfer}, file)) {
       return;
     }
-    CandidateKey key{std::max(stat.modification_time_ns, file.discovery_time_ns),
+    // A log's discovery time concerns its first write.
+    const bool is_log = transfer != nullptr && transfer->get_generation() != nullptr;
+    CandidateKey key{is_log ? std::max(stat.modification_time_ns, file.discovery_time_ns)
+                            : file.get_order_time_ns(),
                      stat.modification_time_ns, path, stat.inode};
     if (files.size() == kMaxRemovalCount && key > files.rbegin()->first) return;
     const std::optional<std::uint64_t> number =
@@ -118,7 +122,7 @@ auto SpaceReclaimer::list_oldest_files(
             number ? context_.instances.get_record(*number).name : remove_backup_affixes(name),
             remove_backup_affixes(path)))
       return;
-    files[std::move(key)] = {path, stat, transfer};
+    files[std::move(key)] = {path, stat, transfer, file.is_optional()};
     if (files.size() > kMaxRemovalCount) files.erase(std::prev(files.end()));
   };
   for (const auto& [path, entry] : backlog_.get_entries()) {
@@ -146,7 +150,17 @@ auto SpaceReclaimer::list_oldest_files(
 void SpaceReclaimer::measure_oldest_files(std::uint64_t byte_count) {
   std::vector<Measurement> measurements;
   std::vector<CandidateKey> keys;
+  // An older file whose date does not show its age settles only after its discovery.
+  std::int64_t end_time_ns = INT64_MAX;
+  for (const auto& [path, entry] : backlog_.get_entries()) {
+    const QueuedFile& file = entry.file;
+    if (file.rule->is_expendable && !file.is_temporary && !file.rule->follows &&
+        file.stat.device == space_.device &&
+        context_.now < std::min(compute_ready_time(file), file.observation_time + kMaxSettleWait))
+      end_time_ns = std::min(end_time_ns, file.get_order_time_ns());
+  }
   for (const auto& [key, file] : list_oldest_files()) {
+    if (std::get<0>(key) > end_time_ns) break;
     const bool is_unlinked = file.transfer != nullptr && !file.transfer->is_in_spool();
     measurements.push_back(
         {file.path, file.stat.size, is_unlinked ? file.transfer->get_open_file() : nullptr});
@@ -185,6 +199,7 @@ void SpaceReclaimer::drop_oldest_files(const Gains& gains) {
 void SpaceReclaimer::drop_file(const Candidate& file, std::string_view setting) {
   const std::string& path = file.path;
   const std::uint64_t size = file.stat.size;
+  context_.awaited_drop_count += file.is_optional ? 0 : 1;
   if (file.transfer == nullptr) {
     backlog_.erase_file(path);
   } else {

@@ -25,8 +25,10 @@ class SpaceReclaimer {
     std::string path;
     FileStat stat;
     Transfer* transfer = nullptr;  // Valid until the dispatcher next changes.
+    bool is_optional = false;
   };
-  // By the later of the modification and discovery times, then by the former, path and inode.
+  // By the discovery time, or the modification time without one, and then by the latter, path and
+  // inode.
   using CandidateKey = std::tuple<std::int64_t, std::int64_t, std::string, std::uint64_t>;
   // What the removal of each of the oldest candidates frees; empty if it must stay.
   using Gains = std::map<CandidateKey, std::optional<std::uint64_t>>;
