@@ -1,0 +1,13 @@
+# A truck without a group keeps a rollout that the servers have lost
+
+**Found by:** independent test of fleet control
+
+**How it shows:** The servers lose their orders during a rollout to the fleet. A truck without labels then shows the next fleet
+configuration as `applied`, but the lost rollout still overrides it, and its `expendable` rule deletes an unsaved file. Neither a
+new rollout nor `--percent 0` reaches that truck, so the steps of docs/fleet.md do not help. Only a label and a group for it do.
+
+**Cause:** `GroupIndex::is_version_known()` replaces a version from before the first layer only if the truck has a group.
+
+**Test:** tests/test_rollout_after_rebuild.py.
+
+Open.

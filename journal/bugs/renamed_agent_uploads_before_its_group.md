@@ -1,0 +1,13 @@
+# A renamed agent uploads before its group's configuration arrives
+
+**Found by:** independent test of fleet control
+
+**How it shows:** An agent starts with credentials of another name, and uploads a file that the groups of both names keep on request.
+
+**Cause:** It forgets its group's and its own configuration, but keeps the fleet's. `OrderIndex::add_group_document()` therefore
+takes it for an agent that has subscribed, and confirms the subscription before it sends the configurations.
+`RemoteControl::check_first_subscription()` takes it for a new one, and does not wait for them.
+
+**Test:** tests/test_renamed_truck_groups.py.
+
+Open.
