@@ -12,6 +12,15 @@
 | Write it together with the record | A power loss between the two would look like damage |
 | Answer "unavailable" after an unparsable tail | A torn write leaves one too, and zeroed blocks leave none |
 
-**Cost.** A commit on a single server waits for three syncs instead of two. MEASUREMENT
+**Cost.** A commit on a single server waits for three syncs instead of two. Three alternating runs of `haul send` over loopback, with the development build on three
+processors of a heavily loaded machine, so the spread hides most of the difference:
+
+| | Before, ms | After, ms |
+|---|---|---|
+| One file of 10 kB, median of 40 | 60, 57, 63 | 59, 61, 76 |
+| 2,000 such files | 775, 1,200, 697 | 764, 849, 1,177 |
+| One file of 300 MiB | 1,573, 1,538, 1,733 | 1,559, 1,971, 2,495 |
+
+A first measurement was void, since the harness keeps its data on tmpfs.
 
 **Test.** `SingleServerTailTest.NoticesDamagedRecordsAfterAPowerLossRightAfterACompletion`.
