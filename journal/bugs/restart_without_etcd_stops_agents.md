@@ -11,4 +11,7 @@ replicas (`CatchUpState::may_commit`, `server/cluster/core/catch_up_state.cc`). 
 
 **Test.** `test_agent_saves_after_a_restart_beside_a_dead_server_without_etcd`.
 
+**Considered, by reading.** A majority with the same map could replace the read. But that read is what tells a stopped server, which was wrongly declared lost, that its map is outdated. With a peer that
+is cut off too, it would commit files that the new map calls absent until both return. A fix needs a change to `models/handoff.m` first. Nothing was built.
+
 Open.
