@@ -18,7 +18,8 @@ Cost: a drain fails if another program deletes a present file meanwhile, even on
 
 ## Request
 
-`FileSelection` stores three hashes for each match: of the path, of the inode, and of the size and date. It grows until the first complete scan after the arrival, and then excludes every other ordinary file.
+`FileSelection` stores three hashes for each match: of the path, of the inode, and of the size and date. It grows until the first complete scan after the arrival, and then excludes every other ordinary file of its volumes.
+Excluding those of another card too failed an existing test.
 That also ends the upload of later files under a slow truck clock. A match may change until it is known to be closed and settled; a later change counts as a loss, and the file is still uploaded.
 
 | Rejected | Why |

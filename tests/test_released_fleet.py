@@ -85,10 +85,7 @@ def test_an_agent_receives_the_pending_request_and_certificate(testbed, sample):
     wait_until(lambda: certificate_path.read_text() != certificate, "the renewal")
 
 
-@pytest.mark.parametrize("sample", ["0.2.1"], indirect=True)
-def test_unsigned_revocations_outlive_every_disk_and_are_named_until_a_list_covers_them(testbed,
-                                                                                        sample):
-    tier, _ = sample
+def replace_every_disk(tier):
     tier.start()
     for server in tier.servers:
         assert server.process.stop() == 0
@@ -96,6 +93,18 @@ def test_unsigned_revocations_outlive_every_disk_and_are_named_until_a_list_cove
         server.start()
         wait_until(lambda: read_status(server)["ready"], "the catch-up")
     check_revocations(tier)
+
+
+@pytest.mark.parametrize("sample", ["0.3.0"], indirect=True)
+def test_signed_revocations_outlive_every_disk(sample):
+    replace_every_disk(sample[0])
+
+
+@pytest.mark.parametrize("sample", ["0.2.1"], indirect=True)
+def test_unsigned_revocations_outlive_every_disk_and_are_named_until_a_list_covers_them(testbed,
+                                                                                        sample):
+    tier, _ = sample
+    replace_every_disk(tier)
     server, *peers = tier.servers
 
     def install_list(expected_count):

@@ -3,12 +3,14 @@
 import os
 import time
 
+import pytest
+
 from harness import open_route
 from harness.agents import Agent
 from harness.browser import start_console
 from harness.testbed import DEFAULT_TRUCK
 from test_console import browser  # noqa: F401
-from test_expected_failures import check_promise, expect_failure
+from test_expected_failures import check_promise
 
 ON_REQUEST = '[[rule]]\npattern = "*"\non_request = true\n'
 
@@ -42,13 +44,13 @@ def check_request_for_open_file(testbed, before_request=None, after_match=None, 
     check_promise(exit_code == 0, request.read_stdout())
 
 
-@expect_failure()
+@pytest.mark.parametrize("has_trigger", [False, True])
 def test_request_waits_for_an_open_file_that_was_idle_for_hours(testbed, has_trigger):
     modification_time = time.time() - 7200 * has_trigger
     check_request_for_open_file(testbed, lambda path: os.utime(path, (modification_time,) * 2))
 
 
-@expect_failure()
+@pytest.mark.parametrize("has_trigger", [False, True])
 def test_request_waits_for_a_hard_link_of_an_open_recording(testbed, has_trigger):
     """A camera protects the running segment by a second link, and the upload is delayed."""
     def link_file(path):
@@ -57,7 +59,7 @@ def test_request_waits_for_a_hard_link_of_an_open_recording(testbed, has_trigger
     check_request_for_open_file(testbed, link_file if has_trigger else None, is_paused=True)
 
 
-@expect_failure()
+@pytest.mark.parametrize("has_trigger", [False, True])
 def test_request_counts_an_open_file_once_after_the_rename_of_its_directory(testbed, has_trigger):
     def rename_directory(path):
         path.parent.rename(path.parent.with_name("trip-17"))
@@ -65,7 +67,7 @@ def test_request_counts_an_open_file_once_after_the_rename_of_its_directory(test
     check_request_for_open_file(testbed, after_match=rename_directory if has_trigger else None)
 
 
-@expect_failure()
+@pytest.mark.parametrize("has_trigger", [False, True])
 def test_console_fetches_a_file_that_is_appended_to(testbed, browser, has_trigger):  # noqa: F811
     """O22: the program opens the file for each row, so the file is unfinished at the listing."""
     agent = Agent(open_route(testbed), ON_REQUEST + 'settle_time = "15s"\n')

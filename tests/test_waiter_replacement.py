@@ -3,13 +3,15 @@
 import os
 import signal
 
+import pytest
+
 from test_drain_results import EXIT_TEMPORARY, start_agent, start_drain, wait_for_polls
-from test_expected_failures import check_promise, expect_failure
+from test_expected_failures import check_promise
 
 DATE_S = 1_790_000_000
 
 
-@expect_failure()
+@pytest.mark.parametrize("has_trigger", [False, True])
 def test_submit_fails_if_the_next_segment_replaces_its_file(testbed, has_trigger):
     """D2, D5: the segments have one size, and dates that are 15 minutes apart."""
     agent = start_agent(testbed)
@@ -35,7 +37,7 @@ def test_submit_fails_if_the_next_segment_replaces_its_file(testbed, has_trigger
     check_promise(exit_code != 0 and not version["labels"], f"{exit_code=}, {version['labels']=}")
 
 
-@expect_failure()
+@pytest.mark.parametrize("has_trigger", [False, True])
 def test_drain_fails_for_a_file_that_is_deleted_during_a_restart(testbed, has_trigger):
     """D7: the server is paused throughout, so the file is never saved."""
     agent = start_agent(testbed)

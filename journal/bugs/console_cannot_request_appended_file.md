@@ -8,4 +8,4 @@
 
 **Test.** `test_console_fetches_a_file_that_is_appended_to` in `tests/test_request_growing_files.py`.
 
-**Open.**
+**Fix.** The row sends no limit for a file that was written within 30 s before its listing. One with longer pauses needs a request by pattern.

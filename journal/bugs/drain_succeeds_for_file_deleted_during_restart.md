@@ -8,4 +8,4 @@
 
 **Test.** `test_drain_fails_for_a_file_that_is_deleted_during_a_restart` in `tests/test_waiter_replacement.py`.
 
-**Open.**
+**Fix.** After a restart or a reload, a listed file that the new scan lacks counts as deleted. Costs: one that was saved just then fails the drain too, and with over 20 waiting files the lists are too short to tell, so the bug remains there.

@@ -8,4 +8,4 @@
 
 **Test.** `test_request_counts_an_open_file_once_after_the_rename_of_its_directory` in `tests/test_request_growing_files.py`.
 
-**Open.**
+**Fix.** The inode and the birth time join the two paths, whatever their dates.

@@ -8,4 +8,4 @@
 
 **Test.** `test_request_waits_for_an_open_file_that_was_idle_for_hours` in `tests/test_request_growing_files.py`.
 
-**Open.**
+**Fix.** A requested file is probed for writers whatever its age.

@@ -8,4 +8,4 @@
 
 **Test.** `test_request_waits_for_a_hard_link_of_an_open_recording` in `tests/test_request_growing_files.py`.
 
-**Open.**
+**Fix.** The probe reads the stat too, and a file counts as closed only with that stat.

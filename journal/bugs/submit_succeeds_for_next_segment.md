@@ -8,4 +8,4 @@
 
 **Test.** `test_submit_fails_if_the_next_segment_replaces_its_file` in `tests/test_waiter_replacement.py`.
 
-**Open.**
+**Fix.** A shifted date also needs a birth time that is equal, or shifted by quarter hours.

@@ -36,6 +36,11 @@ bool is_overwritten(const SelectedFile& entry, const SpoolFileView& file,
 
 }  // namespace
 
+bool FileSelection::may_add_file(const SpoolFileView& file) const {
+  return !is_fixed || (file.volume_id != 0 && !volume_ids.empty() &&
+                       std::ranges::count(volume_ids, file.volume_id) == 0);
+}
+
 const SelectedFile* FileSelection::find_file(const SpoolFileView& file) const {
   if (files.empty()) return nullptr;
   const SelectedFile key = make_selected_file(file);
@@ -79,7 +84,7 @@ bool FileSelection::remove_file(const SpoolFileView& file, std::int64_t arrival_
   files.erase(files.begin() + (entry - files.data()));
   for (SelectedFile& other : files) {
     other.has_saved_link |= is_intact && other.inode_hash == removed.inode_hash &&
-                            other.version_hash == removed.version_hash;
+                            (file.birth_time_ns != 0 || other.version_hash == removed.version_hash);
   }
   return is_intact;
 }

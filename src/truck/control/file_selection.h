@@ -30,7 +30,9 @@ struct FileSelection {
   std::vector<SelectedFile> files;  // Ordered by `path_hash`.
   // Every match of the request's arrival is in `files`, or is saved.
   bool is_fixed = false;
+  std::vector<std::uint64_t> volume_ids;  // That had matches then. Another card may have more.
 
+  [[nodiscard]] bool may_add_file(const SpoolFileView& file) const;
   [[nodiscard]] const SelectedFile* find_file(const SpoolFileView& file) const;
   // Adds or updates the entry of a matching file. Returns false at the limit. `visited_hashes`
   // collects the `path_hash` of one walk's files. Unless `is_current`, the file may have changed
@@ -42,7 +44,7 @@ struct FileSelection {
   [[nodiscard]] std::uint64_t count_missing_files(
       const std::set<std::uint64_t>& visited_hashes) const;
 
-  HAUL_FIELDS(files, is_fixed)
+  HAUL_FIELDS(files, is_fixed, volume_ids)
   bool operator==(const FileSelection&) const = default;
 };
 

@@ -27,8 +27,10 @@ struct Submission {
   std::int64_t birth_time_ns = 0;
   std::uint64_t device = 0;
   std::uint64_t inode = 0;
+  std::int64_t spool_birth_time_ns = 0;  // Of the file in the spool.
 
-  HAUL_FIELDS(id, path, size, modification_time_ns, labels, priority, birth_time_ns, device, inode)
+  HAUL_FIELDS(id, path, size, modification_time_ns, labels, priority, birth_time_ns, device, inode,
+              spool_birth_time_ns)
   bool operator==(const Submission&) const = default;
 };
 

@@ -26,7 +26,7 @@ struct UnsavedFiles {
   std::uint64_t caught_up_count = 0;
   bool has_waiting_file = false;
   bool exceeds_selection = false;
-  std::set<std::tuple<std::uint64_t, std::int64_t, std::int64_t>> inodes;
+  std::set<std::pair<std::uint64_t, std::int64_t>> inodes;
   std::set<std::uint64_t> log_numbers;
   std::set<std::uint64_t> path_hashes;                        // See FileSelection::update_file().
   std::map<std::uint64_t, std::uint64_t> volume_file_counts;  // By volume id.
@@ -35,7 +35,10 @@ struct UnsavedFiles {
   void add_file(const SpoolFileView& file, bool is_caught_up) {
     // After the rename of its directory, a file is known under both paths for a while.
     if (file.log_number || file.inode == 0 ||
-        inodes.emplace(file.inode, file.birth_time_ns, file.modification_time_ns).second) {
+        inodes
+            .emplace(file.inode,
+                     file.birth_time_ns != 0 ? file.birth_time_ns : file.modification_time_ns)
+            .second) {
       ++file_count;
       byte_count += file.size;
     }
@@ -139,7 +142,7 @@ bool is_match(const RequestRecord& record, const SpoolFileView& file, const Cloc
   if (!was_open && !matches_request(record, file.path) &&
       (file.name == file.path || !matches_request(record, file.name)))
     return false;
-  const bool may_be_selected = !record.selection.is_fixed || file.log_number;
+  const bool may_be_selected = record.selection.may_add_file(file) || file.log_number;
   return (may_be_selected && (was_open || has_matching_dates(record, file, clocks))) ||
          record.selection.find_file(file) != nullptr;
 }
@@ -342,7 +345,11 @@ bool RequestTable::update_progress(const SpoolWalker& walker, bool is_complete,
     const bool may_lack_files = std::ranges::any_of(
         unread_directories,
         [&](const UnreadDirectory& directory) { return may_have_unseen_match(record, directory); });
-    record.selection.is_fixed |= is_final && !may_lack_files && !files.exceeds_selection;
+    if (is_final && !may_lack_files && !files.exceeds_selection &&
+        !std::exchange(record.selection.is_fixed, true)) {
+      for (const VolumeProgress& volume : record.volumes)
+        record.selection.volume_ids.push_back(volume.volume_id);
+    }
     if (is_final) count_missing_logs(record, files);
     const bool has_last_count = is_final && !files.has_waiting_file;
     if (has_last_count)

@@ -90,6 +90,7 @@ Expected<> attempt_submission(const std::filesystem::path& state_directory,
     submission.birth_time_ns = source_stat.birth_time_ns;
     submission.device = source_stat.device;
     submission.inode = source_stat.inode;
+    submission.spool_birth_time_ns = stat.birth_time_ns;
     submission.size = stat.size;
     submission.modification_time_ns = stat.modification_time_ns;
     const Expected<LocalReply> answer = send_request(state_directory, submission);
@@ -126,7 +127,20 @@ Expected<> wait_until_saved(const std::filesystem::path& state_directory,
   }
 }
 
-// A reload or a restart of the agent starts its drain again, without the files that were deleted.
+// A reload or a restart of the agent starts its drain again. A file that `earlier` lists, and the
+// first new scan lacks, may have been saved or deleted meanwhile.
+void mark_missing_files(control::DrainStatus& earlier, const control::DrainStatus& status) {
+  const std::uint64_t unlisted_count =
+      status.pending_count + status.blocked_count + status.on_request_count - status.files.size();
+  for (control::UnsavedFile& file : earlier.files) {
+    if (unlisted_count > 0 || (file.cause != "waiting" && file.cause != "failed") ||
+        std::ranges::count(status.files, file.path, &control::UnsavedFile::path) > 0)
+      continue;
+    file.cause = control::kDeletedCause;
+    ++earlier.deleted_count;
+  }
+}
+
 void add_deleted_files(const control::DrainStatus& earlier, control::DrainStatus& status) {
   status.deleted_count += earlier.deleted_count;
   status.blocked_count += earlier.deleted_count;
@@ -175,6 +189,8 @@ Expected<control::DrainStatus> wait_for_drain(const std::filesystem::path& state
     control::DrainStatus& status = reply->drain;
     // Each start begins with a reply that lacks the scan.
     if (!status.is_scanned && previous_status.is_scanned) earlier_status = previous_status;
+    if (status.is_scanned && !previous_status.is_scanned)
+      mark_missing_files(earlier_status, status);
     add_deleted_files(earlier_status, status);
     previous_status = status;
     if ((status.is_scanned && status.pending_count == 0) || Clock::now() >= deadline) return status;
@@ -194,7 +210,7 @@ Expected<> check_drain_result(const control::DrainStatus& status) {
                       status.pending_count + status.blocked_count);
   }
   if (status.deleted_count > 0) {
-    return make_error(ErrorCause::kUnavailable, "{} left the spool unsaved",
+    return make_error(ErrorCause::kUnavailable, "{} left the spool without a known save",
                       format_noun_count(status.deleted_count, "file"));
   }
   if (status.blocked_count == 0) return {};

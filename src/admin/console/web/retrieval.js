@@ -10,6 +10,7 @@ import {createFileFilter} from "./search.js";
 const MAX_ENDED_REQUEST_COUNT = 10;
 const MAX_FILE_COUNT = 50;
 const MAX_LISTING_AGE_MS = 60000;
+const MIN_IDLE_TIME_MS = 30000;
 const STATE_TONES = new Map([["done", "good"], ["uploading", "good"], ["pending", "warning"], ["failed", "critical"]]);
 
 const isOpen = (request) => ["pending", "uploading"].includes(request.state);
@@ -123,9 +124,11 @@ export function createSpoolSection(truck, handleRequest) {
       (request) => isOpen(request) || Date.parse(request.creation_time) >= Date.parse(listing.report_time));
   }
 
-  // A loop recorder reuses its names. A listing has whole seconds.
-  const getModificationLimit = ({state, modification_time: time}) => (
-    state === "open" || !time ? null : new Date(Date.parse(time) + 1000).toISOString());
+  // A loop recorder reuses its names. A file that was written just before its listing may still grow.
+  function getModificationLimit({state, modification_time: time}) {
+    const isFinished = state !== "open" && Date.parse(listing.report_time) - Date.parse(time) >= MIN_IDLE_TIME_MS;
+    return isFinished ? new Date(Date.parse(time) + 1000).toISOString() : null; // A listing has whole seconds.
+  }
 
   function createRequestButton(file) {
     const requests = listRequests(file);

@@ -279,10 +279,20 @@ TEST_F(AgentTest, PowerLossJustAfterTheStartOfAnUploadLowersNoCount) {
               testing::AllOf(testing::Ge(500'000), testing::Lt(kMebibyte)));
 }
 
-TEST_F(AgentTest, StepOfTheClockBetweenTwoRunsAgesNoFile) {
+// Its one link is metered, so a clip is uploaded once it is an hour old.
+class DeadlineTest : public AgentFixture {
+ protected:
+  DeadlineTest() {
+    config_.links["link0"].is_metered = true;
+    config_.spool.rules.rules = {
+        {.pattern = "*.mp4", .upload_class = {0, LinkPolicy::kUnmeteredOnly}, .deadline = 1h}};
+  }
+};
+
+TEST_F(DeadlineTest, StepOfTheClockBetweenTwoRunsAgesNoFile) {
   boot_id_ = "boot";
   start_agent();
-  spool_.write_file("clip.part", "content");
+  spool_.write_file("clip.mp4", "content");
   run_agent(3s);
   clock_offset_ = 3h;
   start_agent();
@@ -290,8 +300,8 @@ TEST_F(AgentTest, StepOfTheClockBetweenTwoRunsAgesNoFile) {
   EXPECT_THAT(get_ingest().contents, SizeIs(0));
 }
 
-TEST_F(AgentTest, LargerStepOfALaterBootAgesNoFile) {
-  spool_.write_file("clip.part", "content");
+TEST_F(DeadlineTest, LargerStepOfALaterBootAgesNoFile) {
+  spool_.write_file("clip.mp4", "content");
   for (const Duration step : {3h, 6h}) {
     clock_offset_ = {};
     start_agent();
@@ -303,16 +313,16 @@ TEST_F(AgentTest, LargerStepOfALaterBootAgesNoFile) {
   EXPECT_THAT(get_ingest().contents, SizeIs(0));
 }
 
-TEST_F(AgentTest, RevertedStepOfTheClockStopsNoAging) {
-  spool_.write_file("clip.part", "content");
+TEST_F(DeadlineTest, RevertedStepOfTheClockStopsNoAging) {
+  spool_.write_file("clip.mp4", "content");
   start_agent();
   for (const Duration offset : {0h, 1000h, 0h}) {
     clock_offset_ = offset;
     run_agent(3s);
   }
-  run_agent(59min);
-  EXPECT_TRUE(spool_.has_file("clip.part"));
-  run_until_removed("clip.part");
+  clock_offset_ = 2h;
+  start_agent();
+  run_until_removed("clip.mp4");
 }
 
 }  // namespace

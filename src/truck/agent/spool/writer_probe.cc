@@ -17,7 +17,7 @@ constexpr Duration kRoundTimeout = 10s;
 }  // namespace
 
 void WriterProbe::add_file(const std::string& path, const QueuedFile& file) {
-  if (file.modification_time < context_.now - kMaxWritePause) return;
+  if (!file.is_requested && file.modification_time < context_.now - kMaxWritePause) return;
   const auto result = results_.find(path);
   if (result != results_.end()) kept_results_.insert(*result);
   if (may_have_writer(path, file)) due_files_[path] = {file.stat, false, file.modification_time};
@@ -41,13 +41,16 @@ void WriterProbe::start_round(TimePoint scan_start_time) {
           result.has_writer =
               file && !probe_writers(**file, detects_writers)
                            .value_or(result.modification_time < now - kAssumedWritePause);
+          // No notification reports the writes through another link.
+          if (file) result.stat = (*file)->read_stat().value_or(result.stat);
         }
         return results;
       },
       [this, scan_start_time](const Results& results) {
         for (const auto& [path, result] : results) {
-          has_new_writer_ |= result.has_writer && !has_writer(path, result.stat);
+          const bool had_writer = has_writer(path, result.stat);
           results_[path] = result;
+          has_new_writer_ |= !had_writer && has_writer(path, result.stat);
         }
         round_start_time_.reset();
         covered_scan_time_ = std::max(covered_scan_time_, scan_start_time);
@@ -57,11 +60,11 @@ void WriterProbe::start_round(TimePoint scan_start_time) {
 bool WriterProbe::has_writer(const std::string& path, const FileStat& stat) const {
   const auto result = results_.find(path);
   return result != results_.end() && result->second.has_writer &&
-         result->second.stat.inode == stat.inode;
+         result->second.stat.inode == stat.inode &&
+         result->second.modification_time >= context_.now - kMaxWritePause;
 }
 
 bool WriterProbe::may_have_writer(const std::string& path, const QueuedFile& file) const {
-  if (file.modification_time < context_.now - kMaxWritePause) return false;
   const auto result = results_.find(path);
   return result == results_.end() || result->second.has_writer || result->second.stat != file.stat;
 }

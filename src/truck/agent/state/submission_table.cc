@@ -25,9 +25,14 @@ bool is_same_local_time(std::int64_t left_ns, std::int64_t right_ns) {
 const control::Submission* find_submission(const AgentState& state, const std::string& path,
                                            const FileStat& stat) {
   const auto entry = state.submissions.find(path);
+  if (entry == state.submissions.end()) return nullptr;
+  const control::Submission& submission = entry->second;
   const bool is_match =
-      entry != state.submissions.end() && entry->second.size == stat.size &&
-      is_same_local_time(entry->second.modification_time_ns, stat.modification_time_ns);
+      submission.size == stat.size &&
+      (submission.modification_time_ns == stat.modification_time_ns ||
+       (is_same_local_time(submission.modification_time_ns, stat.modification_time_ns) &&
+        (submission.spool_birth_time_ns == 0 ||
+         is_same_local_time(submission.spool_birth_time_ns, stat.birth_time_ns))));
   return is_match ? &entry->second : nullptr;
 }
 
