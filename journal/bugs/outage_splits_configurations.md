@@ -1,0 +1,14 @@
+# An outage during their delivery separates two configurations
+
+**Found by:** independent test of fleet control
+
+**How it shows:** While a truck is offline, the operator protects its group's clips, and then makes them expendable for the fleet.
+The truck returns, and loses its coverage after the fleet's configuration has arrived. It tries that one with the group's old one,
+and deletes an unsaved clip. A TLS record must end between the two, or within the first 4 KiB of the second.
+
+**Cause:** `RemoteControl::update_documents()` takes the confirmation of its subscription, and an empty assembler, for the end of the
+documents. A server sends those that replace a group's configuration after that confirmation, and marks no end of a batch.
+
+**Test:** tests/test_interrupted_configuration_delivery.py.
+
+Open.
