@@ -7,8 +7,9 @@ the upload. After a crash between them, an abort deletes those chunks, whether h
 **Decision.** These rules apply while `Target::may_share_parts()` holds, to objects with a multipart ETag:
 
 1. An upload whose completion was sent is not aborted by its writer.
-2. An object without an export record is trusted only by the writer whose completion has succeeded. Anybody else replaces it under its tag.
-3. A replica with the object's bytes lists the key's uploads before it evicts. If one is open, it replaces the object.
+2. An object without an export record is trusted only by the writer whose completion has succeeded and whose upload is no longer listed. Anybody
+   else replaces it under its tag.
+3. Any other replica with the object's bytes lists the key's uploads before it evicts. If one is open, it replaces the object.
 4. A writer lists the key's uploads before its completion, and aborts them after its success. A replacement draws its part size, and so gets
    another ETag. None of the listed uploads can then meet its condition, so no abort meets a completion.
 
@@ -21,6 +22,8 @@ A reverse proxy may replace the `Server` header, so the rules apply unless it na
 - Omitting the abort leaves it to the cleaner.
 - Repeating the completion without its condition: 4.18 then recognizes the upload, and deletes its parts with their data.
 - Rule 3 alone trusts an object whose upload the cleaner has aborted. Rule 2 alone misses a slow replica that replaces a recorded object.
+- At first rule 3 applied to the writer too. The script's control, whose store ignores aborts, showed that one upload that stays open then
+  repeats the write without end. Now it costs one write per replica.
 - A temporary key and CopyObject write each file twice, and a default retention would keep both.
 - One streamed PUT cannot repeat a part, and needs another interface for request bodies.
 

@@ -1,5 +1,7 @@
 #include "server/exporter/object/copy_transfer.h"
 
+#include <algorithm>
+
 #include "server/exporter/core/concurrent_steps.h"
 #include "server/exporter/core/operation.h"
 #include "server/exporter/object/hash_list.h"
@@ -228,7 +230,18 @@ class MultipartTransfer final : public Operation<WriteResult> {
                                      upload_.header.key));
           }
           run_steps(open_ids.size(), kMaxConcurrentPartCount, abort_other,
-                    bind_success_step([this, result] { finish(result); }));
+                    bind_success_step([this, result] { check_upload_end(result); }));
+        }));
+  }
+
+  // The store may report a success although it has failed to end the upload.
+  void check_upload_end(const WriteResult& result) {
+    context_.target->list_uploads(
+        upload_.header.key, bind_success_step([this, result](const std::vector<std::string>& ids) {
+          if (std::ranges::count(ids, upload_.id) == 0) return finish(result);
+          finish(make_error(ErrorCause::kUnavailable,
+                            "the upload of object {} is still open after its completion",
+                            upload_.header.key));
         }));
   }
 

@@ -148,6 +148,7 @@ class VersionExport final : public Operation<> {
 
   void handle_stored_object(const StoredObject& stored) {
     object_->tag = stored.tag;
+    has_written_ = stored.was_written;
     evidence_expiry_time_ = context_.jobs.get_time() + kMaxEvidenceAge;
     if (stored.was_written) {
       ++context_.statistics.exported_object_count;
@@ -234,18 +235,17 @@ class VersionExport final : public Operation<> {
   }
 
   // Nobody aborts an upload that may have the object's bytes, so the listing has each such upload.
+  // A writer knows that its own has ended, and a later writer has a copy.
   void evict_copy() {
-    if (!may_share_parts(*context_.target, object_->tag) || !has_object_bytes()) return drop_copy();
+    if (has_written_ || !may_share_parts(*context_.target, object_->tag) || !has_object_bytes())
+      return drop_copy();
     context_.target->list_uploads(
         object_->key,
         context_.defer_callback(bind_success_step([this](const std::vector<std::string>& ids) {
           if (ids.empty()) return drop_copy();
           const char* defect = "may share its bytes with an open multipart upload";
           if (can_replace_object()) return replace_object(object_->tag, defect);
-          context_.store.merge_state(
-              record_.key, version_.state, bind_success_step([this, defect] {
-                finish(make_error(ErrorCause::kUnavailable, "object {} {}", object_->key, defect));
-              }));
+          finish(make_error(ErrorCause::kUnavailable, "object {} {}", object_->key, defect));
         })));
   }
 
@@ -287,6 +287,7 @@ class VersionExport final : public Operation<> {
   catalog::Version version_;  // Committed, apart from the changes that are being made.
   std::optional<storage::ExportRecord> object_;
   TimePoint evidence_expiry_time_;
+  bool has_written_ = false;
 };
 
 }  // namespace

@@ -130,6 +130,18 @@ TEST_F(SharedPartsTest, ReplacesTheObjectOfAnInterruptedCompletion) {
   }
 }
 
+TEST_F(SharedPartsTest, EvictsAlthoughTheStoreRefusesEveryAbort) {
+  select_fault_ = [](RequestKind kind, const std::string&) {
+    return kind == RequestKind::kAbortMultipart ? make_fault(ErrorCause::kPermissionDenied)
+                                                : RequestFault();
+  };
+  bucket_.interrupted_completion_count = 1;
+  const TestFile file = save_file(make_test_file("video", 5 * kPartSize));
+  run_for(2min);
+  EXPECT_THAT(bucket_.multipart_uploads, SizeIs(1));
+  expect_durable_object(file);
+}
+
 TEST_F(SharedPartsTest, ReplacesAnUnrecordedObjectWhoseUploadWasAborted) {
   const TestFile file = make_test_file("video", 5 * kPartSize);
   bucket_.abort_multipart(interrupt_completion(file));
