@@ -1,0 +1,12 @@
+# A drain after a restart takes preallocated zeros for content
+
+**Found by:** independent test of the agent.
+
+**How it shows.** With less than 1 MiB of zeros left, they are committed. The next line then counts as an update in place: the log stops uploading until it ends, each drain exits
+with 75, and `get --partial` has zeros where the log has lines. Release 0.3.0 does not do this.
+
+**Cause.** `LogReader::fills_zeros_` is not stored in the capture. After `fallocate`, `has_hole()` does not show the preallocation either.
+
+**Test:** `test_preallocated_log_uploads_after_a_restart_and_a_drain`.
+
+**Open.**

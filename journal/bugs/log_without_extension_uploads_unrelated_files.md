@@ -1,0 +1,11 @@
+# A log without an extension uploads unrelated files from outside the spool
+
+**Found by:** independent test of the agent.
+
+**How it shows.** After the followed log `camera` is saved and deleted, its next line uploads `../private/camera_0043.mp4` as `camera.TIME`. Release 0.3.0 does not do this.
+
+**Cause.** For such a log, `needs_whole_name` in `list_copies()` demands only the stem, and `has_other_file_type()` applies only inside the spool.
+
+**Test:** `test_absent_log_takes_no_file_of_another_type`.
+
+**Open.**

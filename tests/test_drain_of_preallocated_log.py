@@ -1,0 +1,37 @@
+"""`haul agent drain` beside a followed log whose writer fills preallocated zeros."""
+
+import os
+
+from harness import open_route
+from harness.agents import Agent
+from test_expected_failures import check_promise, expect_failure
+
+
+def run_drain(agent):
+    agent.wait_for_log("watches")
+    return agent.route.testbed.run_haul("agent", "drain", "--state-dir", agent.state_directory,
+                                        "--timeout=30s")
+
+
+@expect_failure()
+def test_preallocated_log_uploads_after_a_restart_and_a_drain(testbed, has_trigger):
+    """A6: the agent restarts, and a drain precedes the log's next line."""
+    agent = Agent(open_route(testbed), 'rule = [{pattern = "engine.log", follow = true}]\n')
+    with (agent.spool / "engine.log").open("wb", buffering=0) as log:
+        log.write(b"first\n".ljust(512 << 10, b"\0"))
+        agent.start()
+        agent.wait_for_capture(b"first\n")
+        os.pwrite(log.fileno(), b"second\n", 6)
+        agent.wait_for_capture(b"first\nsecond\n")
+        if has_trigger:
+            agent.process.popen.terminate()
+            assert agent.process.wait() == 0
+            agent.start()
+            agent.wait_for_commit()
+        assert run_drain(agent).returncode == 0
+        os.pwrite(log.fileno(), b"third\n", 13)
+        result = run_drain(agent)
+        content = agent.fetch_text("engine.log", "--partial")
+    check_promise(result.returncode == 0 and content == "first\nsecond\nthird\n",
+                  f"drain exits with {result.returncode} and {result.stdout!r}; the server has "
+                  f"{len(content)} bytes that start with {content[:24]!r}")
