@@ -1,5 +1,7 @@
 #include "server/cluster/node_components.h"
 
+#include <fmt/ranges.h>
+
 #include "server/cluster/core/wall_clocks.h"
 #include "server/cluster/quorum/deletion_forwarding.h"
 
