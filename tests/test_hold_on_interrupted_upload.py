@@ -2,16 +2,17 @@
 
 import time
 
+import pytest
+
 from harness import open_route, wait_until
 from harness.agents import Agent
 from harness.ingest_tier import SLOW_WORKLOAD
 from harness.policy import add_hold, remove_upload
-from test_expected_failures import check_promise, expect_failure
 
 MAX_CLOCK_LEAD_S = 60
 
 
-@expect_failure()
+@pytest.mark.parametrize("has_trigger", [False, True])
 def test_postdated_recording_stays_held_after_its_upload_is_resumed(testbed, has_trigger):
     """The trigger is an interruption that lasts until the recording's date is no longer ahead."""
     agent = Agent(open_route(testbed, "udp", SLOW_WORKLOAD),
@@ -42,4 +43,4 @@ def test_postdated_recording_stays_held_after_its_upload_is_resumed(testbed, has
     assert completed_version["upload_id"] == version["upload_id"]
     result = remove_upload(server, completed_version)
     assert result.returncode in (0, 1), result.stderr
-    check_promise(result.returncode == 1, "remove deleted the version that `hold add` had counted")
+    assert result.returncode == 1, "remove deleted the version that `hold add` had counted"

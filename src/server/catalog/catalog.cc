@@ -8,12 +8,7 @@
 namespace haul::catalog {
 namespace {
 
-// A truck's clock that is further ahead of the servers' is wrong by an unknown offset.
-constexpr Duration kMaxClockLead = 1min;
-
-bool follows_save(std::int64_t time_ns, std::int64_t save_unix_seconds) {
-  return save_unix_seconds != 0 && Duration(time_ns) / 1s - kMaxClockLead / 1s > save_unix_seconds;
-}
+using upload::follows_save;
 
 // Holds rely on these bounds. No later attempt narrows those of a complete version.
 void set_proven_bounds(CatalogEntry& entry, const storage::UploadState& state) {

@@ -44,6 +44,11 @@ bool may_be_copy(std::int64_t start_ns, std::int64_t end_ns) {
   return start_ns == end_ns || Duration(end_ns - start_ns) % 1s != 0s;
 }
 
+bool follows_save(std::int64_t time_ns, std::int64_t save_unix_seconds) {
+  constexpr Duration kMaxClockLead = 1min;
+  return save_unix_seconds != 0 && Duration(time_ns) / 1s - kMaxClockLead / 1s > save_unix_seconds;
+}
+
 std::int64_t estimate_recording_start(std::int64_t start_ns, std::int64_t end_ns) {
   if (end_ns == 0 || (start_ns != 0 && start_ns <= end_ns)) return start_ns;
   return subtract_saturating(end_ns, kAssumedRecordingDuration);

@@ -28,6 +28,10 @@ std::int64_t find_recording_start(const RecordingHints& hints);
 // `is_growing` has allowed may be such, and one from a `segment_duration` of whole seconds is not.
 bool may_be_copy(std::int64_t start_ns, std::int64_t end_ns);
 
+// True if `time_ns` is so far ahead of a server's date that the truck's clock is wrong by an
+// unknown offset. False if `save_unix_seconds` is 0.
+bool follows_save(std::int64_t time_ns, std::int64_t save_unix_seconds);
+
 // Returns `start_ns` unless it is 0 or after `end_ns`, and otherwise the start of a recording of
 // kAssumedRecordingDuration. Returns 0 if both are 0.
 std::int64_t estimate_recording_start(std::int64_t start_ns, std::int64_t end_ns);

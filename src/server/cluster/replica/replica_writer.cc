@@ -8,6 +8,7 @@
 #include "server/cluster/quorum/sync_operation.h"
 #include "server/cluster/replica/highest_ordinal.h"
 #include "server/storage/upload_table.h"
+#include "upload/protocol/recording.h"
 
 namespace haul::cluster {
 namespace {
@@ -130,7 +131,11 @@ ReplicaWriter::ReplicaWriter(Services& services, ServerId entry_server, Operatio
       purpose_(opening.is_urgent ? storage::WriterPurpose::kUrgentUpload
                                  : storage::WriterPurpose::kUpload),
       role_(opening.role),
-      record_{opening.key} {}
+      record_{opening.key} {
+  // Holds rely on this evidence, which the dates of later appends and of the completion lack.
+  attempt_state_.is_start_estimated |=
+      upload::follows_save(opening.modification_time_ns, context_.store.get_unix_seconds());
+}
 
 ReplicaWriter::~ReplicaWriter() { services_.buffered_bytes -= early_bytes_; }
 
