@@ -14,6 +14,13 @@ bool matches_rule(const Rule& rule, const std::string& name, MatchUnit unit) {
                             : rule.pattern.matches_file(name, unit);
 }
 
+// Both rules are expendable.
+bool may_delete_earlier(const Rule& rule, const Rule& other) {
+  return rule.max_age.value_or(Duration::max()) < other.max_age.value_or(Duration::max()) ||
+         rule.upload_class.priority < other.upload_class.priority ||
+         (rule.is_on_request && !other.is_on_request);
+}
+
 }  // namespace
 
 const Rule& RuleSet::find_rule(const std::string& name) const {
@@ -29,7 +36,8 @@ const Rule& RuleSet::find_rule(const std::string& name) const {
   if (!rule.is_expendable) return rule;
   // A configuration does not tell for which release it was written, so both units must agree.
   const Rule& bytewise_rule = find_first_rule(MatchUnit::kByte);
-  return bytewise_rule.is_expendable ? rule : bytewise_rule;
+  return bytewise_rule.is_expendable && !may_delete_earlier(rule, bytewise_rule) ? rule
+                                                                                 : bytewise_rule;
 }
 
 void RuleSet::add_piped_log(const std::string& name) const {

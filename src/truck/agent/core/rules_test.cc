@@ -29,5 +29,22 @@ TEST(RuleSetTest, CodePointsMakeNoFurtherFileExpendable) {
   EXPECT_TRUE(rule_set.find_rule("dépôt/a.mp4").is_expendable);
 }
 
+TEST(RuleSetTest, CodePointsDeleteNoExpendableFileEarlier) {
+  const auto selects_first_rule = [](Rule first, Rule second) {
+    first.pattern = "cam-?.mp4";
+    second.pattern = "*.mp4";
+    first.is_expendable = second.is_expendable = true;
+    const RuleSet rule_set{.rules = {first, second}};
+    return &rule_set.find_rule("cam-ä.mp4") == &rule_set.rules.front();
+  };
+  for (const auto& [earlier, later] :
+       {std::pair(Rule{.max_age = 2s}, Rule{.max_age = 1h}), std::pair(Rule{.max_age = 2s}, Rule()),
+        std::pair(Rule(), Rule{.upload_class = {.priority = 1}}),
+        std::pair(Rule{.is_on_request = true}, Rule())}) {
+    EXPECT_FALSE(selects_first_rule(earlier, later));
+    EXPECT_TRUE(selects_first_rule(later, earlier));
+  }
+}
+
 }  // namespace
 }  // namespace haul::agent
