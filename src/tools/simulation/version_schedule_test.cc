@@ -154,6 +154,22 @@ TEST_P(AbandonedFileScheduleTest, DoesNotOvertakeALaterSend) {
 INSTANTIATE_TEST_SUITE_P(Sizes, AbandonedFileScheduleTest,
                          testing::Combine(testing::Values(0, 1000), testing::Bool()));
 
+TEST_F(VersionScheduleTest, AbandonedPrefixIsNotTheNewestVersionAfterASend) {
+  const auto get_newest_prefix = [&] {
+    return await_outcome([&](auto done) {
+      cluster_.get_operator().get_file(cluster_.get_server(second_),
+                                       {{"truck-0", "clip"}, /*allow_partial=*/true}, done);
+    });
+  };
+  spool_and_kill(Buffer(1000, 'a'));
+  get_agent().get_spool().delete_file("clip");
+  ASSERT_TRUE(upload_file(file_y_));
+  end_delay();
+  EXPECT_EQ(get_newest_prefix(), Outcome::kUnknown);
+  EXPECT_EQ(cluster_.get_operator().get_last_error().cause, ErrorCause::kInvalidArgument);
+  expect_latest(second_, file_y_);
+}
+
 TEST_F(VersionScheduleTest, OrderDoesNotDependOnTheClockOfTheEntryServer) {
   set_others_reachable(false);
   for (const auto& [clock_offset, file] : {std::pair(1h, &file_x_), std::pair(0h, &file_y_)}) {

@@ -64,10 +64,52 @@ std::vector<CatalogEntry> make_candidates(const catalog::VersionQuery& query,
   return entries;
 }
 
+// A `send` or a stream has reserved it. An agent counts its ordinals without asking.
+bool is_reserved_ordinal(upload::Ordinal ordinal) {
+  return ordinal.get_epoch() == 0 || ordinal.value % (1U << upload::Ordinal::kStepBits) != 0;
+}
+
+// A reservation cannot outrank an agent's attempt whose first bytes are still in flight. Only a
+// Seal, which follows a commit, or a file that was modified after the reserved version's save shows
+// that the agent had not abandoned the attempt before.
+Expected<> check_prefix_order(const catalog::VersionFilter& filter, const CatalogEntry& selected,
+                              const std::vector<CatalogEntry>& candidates,
+                              const Versions& versions) {
+  const auto get_state = [&](const CatalogEntry& entry) -> const UploadState& {
+    return std::ranges::lower_bound(versions, entry.key, {}, &ListedVersion::key)->committed.state;
+  };
+  const auto may_be_abandoned = [&](const CatalogEntry& entry) {
+    return !is_reserved_ordinal(entry.ordinal) && !get_state(entry).seal;
+  };
+  if (!may_be_abandoned(selected)) return {};
+  const CatalogEntry* previous = nullptr;
+  for (const CatalogEntry& entry : candidates) {
+    if (filter.matches(entry) && !may_be_abandoned(entry) &&
+        (previous == nullptr || entry.ordinal > previous->ordinal)) {
+      previous = &entry;
+    }
+  }
+  if (previous == nullptr || !is_reserved_ordinal(previous->ordinal)) return {};
+  // Release 0.1 dated no save, and its versions precede every epoch.
+  const std::int64_t save_unix_seconds = previous->get_save_time().unix_seconds;
+  if (save_unix_seconds == 0 ||
+      Duration(get_state(selected).modification_time_ns) / 1s > save_unix_seconds) {
+    return {};
+  }
+  return make_error(
+      ErrorCause::kInvalidArgument,
+      "the newest version of {} is unknown, since its agent may have abandoned upload "
+      "{} before upload {} was sent; select one by its upload id",
+      catalog::describe_filter(filter), to_hex(selected.key.upload_id),
+      to_hex(previous->key.upload_id));
+}
+
 Expected<CatalogEntry> select_replicated_version(const catalog::VersionQuery& query,
                                                  const Versions& versions) {
-  Expected<CatalogEntry> entry = select_version(query, make_candidates(query, versions));
+  const std::vector<CatalogEntry> candidates = make_candidates(query, versions);
+  Expected<CatalogEntry> entry = select_version(query, candidates);
   HAUL_TRY(entry);
+  HAUL_TRY(check_prefix_order(query.filter, *entry, candidates, versions));
   const auto version = std::ranges::find(versions, entry->key, &ListedVersion::key);
   if (version->write_back_failure) return make_unexpected(*version->write_back_failure);
   if (entry->is_complete() && !version->committed.state.exports.empty())
