@@ -130,24 +130,41 @@ void ArchiveMonitor::start_claim() {
   const catalog::ClusterId id = *context_.coordinator.get_cluster_id();
   const auto handle_layout = [this](const Expected<KeyLayout>& layout) {
     if (!layout) return handle_failure(layout.error().message);
-    // No purge would delete the recorded objects, which the other cluster may rely on. With the
-    // id, an operator has chosen to continue as a second cluster; see compare_clusters().
-    if (!layout->is_owner && context_.coordinator.get_archive_register().has_owner_keys &&
-        !is_id_configured(context_)) {
-      return handle_failure(fmt::format(
-          "{} names another cluster, but this one has exported as the archive's owner; if the "
-          "other no longer uses this location, write {} into that object, and otherwise move "
-          "the archive to a location of its own",
-          kOwnerKey, to_hex(layout->cluster_id)));
-    }
-    if (!context_.config.directory) return handle_claim(*layout, /*has_mount_token=*/false);
-    exchange_mount_token(context_, *layout, context_.defer_callback([this, layout](bool has_token) {
-      handle_claim(*layout, has_token);
-    }));
+    if (!layout->is_owner && context_.coordinator.get_archive_register().has_owner_keys)
+      return check_lost_ownership(*layout);
+    accept_layout(*layout);
   };
   claim_archive(
       *context_.target, id, /*may_create_owner=*/!may_be_unmounted(),
       [this, id] { archive_.set_readable({id}); }, context_.defer_callback(handle_layout));
+}
+
+// No purge would delete the recorded objects, which the other cluster may rely on. With the id, an
+// operator has chosen to continue beside a cluster that these servers had replaced, or has done so
+// before the location was confirmed; see compare_clusters().
+void ArchiveMonitor::check_lost_ownership(const KeyLayout& layout) {
+  const std::string refusal = fmt::format(
+      "{} names another cluster, but this one has exported as the archive's owner; if the other no "
+      "longer uses this location, write {} into that object, and otherwise move the archive to a "
+      "location of its own",
+      kOwnerKey, to_hex(layout.cluster_id));
+  if (!is_id_configured(context_)) return handle_failure(refusal);
+  if (archive_.is_location_confirmed()) return accept_layout(layout);
+  const auto handle_clusters = [=, this](const auto& clusters) {
+    if (!clusters) return handle_failure(clusters.error().message);
+    const auto is_replaced = [&](const catalog::ArchivedCluster& cluster) {
+      return cluster.id != layout.cluster_id && context_.coordinator.may_replace_cluster(cluster);
+    };
+    std::ranges::any_of(*clusters, is_replaced) ? accept_layout(layout) : handle_failure(refusal);
+  };
+  list_archived_clusters(*context_.target, context_.defer_callback(handle_clusters));
+}
+
+void ArchiveMonitor::accept_layout(const KeyLayout& layout) {
+  if (!context_.config.directory) return handle_claim(layout, /*has_mount_token=*/false);
+  exchange_mount_token(context_, layout, context_.defer_callback([this, layout](bool has_token) {
+    handle_claim(layout, has_token);
+  }));
 }
 
 void ArchiveMonitor::handle_failure(const std::string& message) {

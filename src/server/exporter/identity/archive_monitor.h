@@ -24,6 +24,8 @@ class ArchiveMonitor final : public Task {
   void compare_clusters(const std::vector<catalog::ArchivedCluster>& clusters);
   void check_location();
   void start_claim();
+  void check_lost_ownership(const KeyLayout& layout);
+  void accept_layout(const KeyLayout& layout);
   void record_owner_keys();
   void handle_claim(const KeyLayout& layout, bool has_mount_token);
   void handle_failure(const std::string& message);

@@ -75,6 +75,18 @@ TEST_F(ArchiveVerificationTest, AnOwnerWithExportsDoesNotUseAnotherClustersLocat
   EXPECT_THAT(exporter_->get_statistics().export_failure, ::testing::HasSubstr(kOwnerKey));
 }
 
+TEST_F(ArchiveVerificationTest, AConfiguredIdPermitsNoMoveToAnUnrelatedClustersLocation) {
+  const TestFile file = export_file(make_test_file("file", 1000));
+  config_.cluster_id = coordinator_->get_cluster_id();
+  bucket_.replace_object(kOwnerKey, Buffer(32, '9'));
+  change_location();
+  move_archive();
+  run_for(10s);
+  EXPECT_FALSE(get_register().is_confirmed);
+  EXPECT_EQ(remove_file(file).error().cause, ErrorCause::kUnavailable);
+  EXPECT_THAT(exporter_->get_statistics().export_failure, ::testing::HasSubstr(kOwnerKey));
+}
+
 TEST_F(ArchiveVerificationTest, RunningServerStopsWhenItLearnsOfAMove) {
   const TestFile first = export_file(make_test_file("first", 1000));
   coordinator_->merge_archive_register({1, get_register().location + 1, true});
