@@ -76,8 +76,8 @@ void schedule_abandoned_file(SimulatedCluster& cluster, FaultTimeline& timeline,
 }
 
 bool can_restore_across_growth(SimulatedCluster& cluster) {
-  if (cluster.get_shape().has_archive || cluster.is_single_server() ||
-      cluster.get_damaged_server() || !cluster.get_world().get_violations().empty()) {
+  if (cluster.is_single_server() || cluster.get_damaged_server() ||
+      !cluster.get_world().get_violations().empty()) {
     return false;
   }
   const cluster::ClusterMap& map = cluster.get_map_service().get_map();

@@ -1,5 +1,6 @@
 #include "server/cluster/core/catch_up_state.h"
 
+#include <iterator>
 #include <set>
 
 namespace haul::cluster {
@@ -44,6 +45,7 @@ std::vector<ServerId> CatchUpState::adopt_placement(std::shared_ptr<const Placem
          (previous && !previous->get_partitions()[index].is_source(self_)))) {
       unfilled_partitions_.push_back(index);
     }
+    if (!replicas.is_source(self_)) partitions_awaiting_unexported_.erase(index);
     partition.was_current &= replicas.contains(self_);
     if (!replicas.contains(self_)) continue;
     own_partitions_.push_back(index);
@@ -168,8 +170,17 @@ void CatchUpState::note_full_restore(const std::vector<PartitionIndex>& partitio
 }
 
 void CatchUpState::note_records_handed_over() {
-  std::erase_if(unfilled_partitions_, std::bind_front(&CatchUpState::is_current, this));
+  partitions_awaiting_unexported_.clear();
+  if (!has_archive_)
+    std::erase_if(unfilled_partitions_, std::bind_front(&CatchUpState::is_current, this));
   update_unfilled_partitions();
+}
+
+std::vector<PartitionIndex> CatchUpState::get_unfilled_partitions() const {
+  std::vector<PartitionIndex> partitions;
+  std::ranges::set_union(unfilled_partitions_, partitions_awaiting_unexported_,
+                         std::back_inserter(partitions));
+  return partitions;
 }
 
 void CatchUpState::update_unfilled_partitions() {
@@ -179,7 +190,7 @@ void CatchUpState::update_unfilled_partitions() {
            count_verified_sources(index, /*is_checked=*/false) == 0;
   });
   awaits_records_ = std::ranges::any_of(unfilled_partitions_, [&](PartitionIndex index) {
-    return is_current(index) && needs_former_replicas(index);
+    return !has_archive_ && is_current(index) && needs_former_replicas(index);
   });
   sourceless_partitions_.clear();
   for (const PartitionIndex index : unfilled_partitions_) {
@@ -221,17 +232,18 @@ void CatchUpState::update_partition(PartitionIndex index) {
   has_unverified_history_ |= has_only_unverified_sources(index);
   lacks_archive_check_ |= lacks_checked_sources(index);
   // While the partition is unfilled, no other replica takes this disk for a source of its history.
-  if (const auto position = std::ranges::lower_bound(unfilled_partitions_, index);
-      needs_former_replicas(index) &&
-      (position == unfilled_partitions_.end() || *position != index)) {
+  if (!needs_former_replicas(index)) return;
+  if (has_archive_) {
+    partitions_awaiting_unexported_.insert(index);
+  } else if (const auto position = std::ranges::lower_bound(unfilled_partitions_, index);
+             position == unfilled_partitions_.end() || *position != index) {
     unfilled_partitions_.insert(position, index);
   }
 }
 
 // Two backups of a partition's replicas have every commit of their time, and one does not.
 bool CatchUpState::needs_former_replicas(PartitionIndex index) const {
-  if (has_archive_ || is_founding_ || placement_->get_map().epoch == 1 ||
-      !has_only_unverified_sources(index))
+  if (is_founding_ || placement_->get_map().epoch == 1 || !has_only_unverified_sources(index))
     return false;
   const auto has_source_history = [&](ServerId source) {
     if (source != self_) return has_history(find_merge(source), index);

@@ -112,9 +112,8 @@ class CatchUpState {
 
   // Sorted; those that a map change has given to this disk, until it has their history. Its
   // manifest cursors do not cover them. See EARLIER_MAPS in models/rebuild.m.
-  [[nodiscard]] const std::vector<PartitionIndex>& get_unfilled_partitions() const {
-    return unfilled_partitions_;
-  }
+  // It includes those that await records.
+  [[nodiscard]] std::vector<PartitionIndex> get_unfilled_partitions() const;
   [[nodiscard]] bool has_current_unfilled_partition() const;
   // Precedes the adoption of the stored map.
   void set_unfilled_partitions(std::vector<PartitionIndex> partitions) {
@@ -125,9 +124,11 @@ class CatchUpState {
   [[nodiscard]] const std::vector<PartitionIndex>& get_sourceless_partitions() const {
     return sourceless_partitions_;
   }
-  // Without an archive: the sources of some partition may lack commits that only the replicas of an
-  // earlier map have, as after a restore of backups that precede a handoff.
-  [[nodiscard]] bool has_partition_awaiting_records() const { return awaits_records_; }
+  // The sources of some partition may lack commits that only the replicas of an earlier map have,
+  // as after a restore of backups that precede a handoff.
+  [[nodiscard]] bool has_partition_awaiting_records() const {
+    return awaits_records_ || !partitions_awaiting_unexported_.empty();
+  }
   // Every server of the map has handed its records over to their replicas.
   void note_records_handed_over();
   // Every manifest has been read for the sorted `partitions`.
@@ -190,6 +191,8 @@ class CatchUpState {
   std::vector<PartitionIndex> own_partitions_;
   std::vector<PartitionIndex> unfilled_partitions_;
   std::vector<PartitionIndex> sourceless_partitions_;
+  // With an archive, whose manifests fill a partition with only the exported versions.
+  std::set<PartitionIndex> partitions_awaiting_unexported_;
   std::map<ServerId, Peer> peers_;
   std::size_t stale_count_ = 0;
   bool is_gaining_ = false;

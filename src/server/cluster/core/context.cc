@@ -204,8 +204,9 @@ Expected<> Context::check_export_target() const {
 }
 
 const char* Context::describe_pending_check() const {
-  return has_cluster_archive() ? "has not read the export target since its start"
-                               : "has not received the records of former replicas";
+  return has_cluster_archive() && !recovery.is_checked()
+             ? "has not read the export target since its start"
+             : "has not received the earlier records of its trucks";
 }
 
 std::optional<Error> Context::find_suspension() const {

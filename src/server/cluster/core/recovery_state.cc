@@ -20,12 +20,11 @@ upload::Ordinal RecoveryState::find_unchecked_ordinal(const VersionKey& key) con
 
 void RecoveryState::update_pending_check(const CatchUpState& partitions, bool has_archive,
                                          TimePoint now) {
-  is_check_pending_ =
-      has_archive ? (needs_archive_check_ && partitions.has_partition_without_archive_check()) ||
-                        partitions.has_current_unfilled_partition()
-                  : partitions.has_partition_awaiting_records();
-  awaits_only_old_manifests_ = is_check_pending_ && has_read_recent_manifests_ &&
-                               !partitions.has_current_unfilled_partition();
+  const bool lacks_partition = partitions.has_partition_awaiting_records() ||
+                               (has_archive && partitions.has_current_unfilled_partition());
+  is_check_pending_ = lacks_partition || (has_archive && needs_archive_check_ &&
+                                          partitions.has_partition_without_archive_check());
+  awaits_only_old_manifests_ = is_check_pending_ && has_read_recent_manifests_ && !lacks_partition;
   if (is_check_pending_ && !may_lack_history_ && check_period_end_ == kNever) {
     check_period_end_ = now + kCheckPeriod;
   }

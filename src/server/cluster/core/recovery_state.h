@@ -8,7 +8,7 @@
 //               it takes only the uploads that need no history, those of agents with state.
 //   checked     The replicas have the state of every manifest.
 //
-// Without an archive, a check is pending while a partition awaits its former replicas' records.
+// A check is also pending while a partition awaits its former replicas' records.
 #pragma once
 
 #include <set>

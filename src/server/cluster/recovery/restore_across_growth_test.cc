@@ -1,4 +1,4 @@
-// Backups that precede a handoff, in a cluster without an archive, and foreign data directories.
+// Backups that precede a handoff, and foreign data directories.
 #include <gmock/gmock.h>
 
 #include "server/catalog/policy.h"
@@ -9,8 +9,9 @@ namespace {
 
 using ::testing::HasSubstr;
 
-// Servers 0 to 2 are backed up, and then hand every partition over to servers 3 to 5.
-class RestoreAcrossGrowthTest : public ::testing::Test {
+// Servers 0 to 2 are backed up, and then hand every partition over to servers 3 to 5. The
+// parameter adds an archive, to which nothing is exported.
+class RestoreAcrossGrowthTest : public ::testing::TestWithParam<bool> {
  protected:
   void SetUp() override {
     for (const TestFile* file : {&clip_, &empty_, &removed_})
@@ -62,19 +63,21 @@ class RestoreAcrossGrowthTest : public ::testing::Test {
     EXPECT_EQ(cluster_.find_record(0, removed_).state, UploadState());
   }
 
-  TestCluster cluster_{{.server_count = 3, .spare_count = 3}};
+  TestCluster cluster_{{.server_count = 3,
+                        .spare_count = 3,
+                        .archive = GetParam() ? std::make_shared<TestArchiveContent>() : nullptr}};
   const TestFile clip_ = make_test_file("clip", 20'000);
   const TestFile empty_ = make_test_file("empty", 0);
   const TestFile removed_ = make_test_file("removed", 1'000);
   std::vector<std::shared_ptr<const storage::DiskImage>> backups_;
 };
 
-TEST_F(RestoreAcrossGrowthTest, RecordsWithoutBytesReachTheNewReplicas) {
+TEST_P(RestoreAcrossGrowthTest, RecordsWithoutBytesReachTheNewReplicas) {
   start_servers({0, 1, 2, 3, 4, 5});
   expect_restored_records();
 }
 
-TEST_F(RestoreAcrossGrowthTest, NothingIsAbsentUntilEveryServerHasHandedOverItsRecords) {
+TEST_P(RestoreAcrossGrowthTest, NothingIsAbsentUntilEveryServerHasHandedOverItsRecords) {
   start_servers({3, 4, 5});
   for (int start_count = 1; start_count <= 2; ++start_count) {
     cluster_.run_for(30s);
@@ -90,6 +93,8 @@ TEST_F(RestoreAcrossGrowthTest, NothingIsAbsentUntilEveryServerHasHandedOverItsR
   start_servers({0, 1, 2});
   expect_restored_records();
 }
+
+INSTANTIATE_TEST_SUITE_P(Archive, RestoreAcrossGrowthTest, ::testing::Bool());
 
 TEST(FirstStartTest, ANewClusterAwaitsNoRecordOfAMemberThatNeverStarted) {
   TestCluster cluster({.server_count = 5});
