@@ -9,6 +9,13 @@ added, which become that truck's replicas. All hosts are lost; the first three a
 **Cause.** `CatchUpState::needs_former_replicas` is false with an archive, which has no record of an unexported version. Only the former replica's audit
 offers it.
 
-**Test.** None, since the duration depends on the machine. `tests/reproductions/operations/restore_after_growth_denies_files.py` has the steps without an archive.
+**Test.** `RestoreAcrossGrowthTest` with an archive.
 
-Open.
+**Fix.** Such a partition [awaits records](../restore_across_growth.md) with an archive too, apart from the set that the manifests fill. Until then the replicas
+store and announce it as unfilled. The simulation's restore across growth now also runs with an archive.
+
+**Wrong guess.** The first version waited for every server of the map, and 5 of 40 chunk seeds stalled: after the loss of all disks, a drained server was
+switched off. With an archive, a drained server is therefore awaited only while it answers, and the unexported versions on its backup are absent if it
+starts late.
+
+**Cost.** After a change of the members, a rebuild waits for every member, not only for each truck's replicas.

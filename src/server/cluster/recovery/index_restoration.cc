@@ -198,6 +198,10 @@ std::vector<std::string> IndexRestoration::list_awaited_servers() const {
                                   : context_.links.find_link(id)->get_condition())
           .has_handed_over_records;
     };
+    // A rebuild from the archive does not require drained servers, which may be switched off.
+    if (context_.has_cluster_archive() && !server.is_in_service() && context_.is_silent(id)) {
+      continue;
+    }
     if (server.state != ServerState::kLost && !(context_.shares_map(id) && has_handed_over()))
       names.push_back(server.name);
   }

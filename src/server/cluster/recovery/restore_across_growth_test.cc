@@ -78,6 +78,13 @@ TEST_P(RestoreAcrossGrowthTest, RecordsWithoutBytesReachTheNewReplicas) {
 }
 
 TEST_P(RestoreAcrossGrowthTest, NothingIsAbsentUntilEveryServerHasHandedOverItsRecords) {
+  // With an archive, only those drained servers are awaited that answer. These deliver no record.
+  if (GetParam()) {
+    cluster_.set_filter([](std::size_t from, std::size_t, const PeerMessage& message) {
+      return from >= 3 || !std::holds_alternative<SyncRequest>(message.body);
+    });
+    start_servers({0, 1, 2});
+  }
   start_servers({3, 4, 5});
   for (int start_count = 1; start_count <= 2; ++start_count) {
     cluster_.run_for(30s);
@@ -90,7 +97,12 @@ TEST_P(RestoreAcrossGrowthTest, NothingIsAbsentUntilEveryServerHasHandedOverItsR
     for (const std::size_t index : {3, 4, 5}) cluster_.cut_power(index);
     start_servers({3, 4, 5});
   }
-  start_servers({0, 1, 2});
+  if (GetParam()) {
+    cluster_.set_filter(nullptr);
+    cluster_.run_for(1min);  // The audits' backoff has grown.
+  } else {
+    start_servers({0, 1, 2});
+  }
   expect_restored_records();
 }
 

@@ -179,13 +179,17 @@ void Audit::release_copy(const storage::UploadRecord& record) {
       return is_needed ? offer_copy(record) : postpone_release();
     }
     const std::uint64_t intact_size = copies_.describe_copy(record).intact_size;
+    UploadState state = select_written_back_fields(record.state);
+    const bool is_state_shared = includes_state(version->state, state);
     if (!version->state.is_covered(record.find_copy_owner()) &&
         version->intact_size < std::max(get_matching_size(record.copy), intact_size)) {
-      scan_->has_unshared_record |= version->intact_size < intact_size;
+      // The replicas may know that the object of an evicted copy is gone.
+      scan_->has_unshared_record |=
+          !is_state_shared ||
+          version->intact_size < std::min(intact_size, record.copy.get_stored_size());
       return offer_copy(record);
     }
-    UploadState state = select_written_back_fields(record.state);
-    if (includes_state(version->state, state)) return release_bytes(record, version->state);
+    if (is_state_shared) return release_bytes(record, version->state);
     commit_state(context_, record.key, std::move(state),
                  [this, record, committed = version->state](const Expected<>& result) {
                    if (result) return release_bytes(record, committed);
