@@ -12,8 +12,8 @@ and rewrites a missing manifest, so its defect could not be repaired before the 
 
 ## Roots are found before the servers answer
 
-`update_root` adopts a later root while the servers answer, after they may have granted its ordinals again. A full rebuild, a backup that lacks a checkpoint's
-root, and any pass whose checkpoints do not cover every partition, now list the catalog and commit each truck's latest root first.
+`update_root` adopts a later root while the servers answer, after they may have granted its ordinals again. A full rebuild, any disk that may be a
+backup, and any pass whose checkpoints do not cover every partition, now list the catalog and commit each truck's latest root first.
 Deleting a checkpoint therefore loses nothing. This costs a full
 rebuild up to one listing and one read per truck.
 

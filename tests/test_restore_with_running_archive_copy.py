@@ -2,16 +2,18 @@
 
 import shutil
 
+import pytest
+
 from harness import wait_until
 from harness.export_checks import export_files, make_config
 from test_archive import run_get
 from test_catalog import SETTINGS, start_tier, wait_for_segments
-from test_expected_failures import EXIT_ABSENT, check_promise, expect_failure
+from test_expected_failures import EXIT_ABSENT
 
 OLD_FILE_COUNT = 20
 
 
-@expect_failure()
+@pytest.mark.parametrize("has_trigger", [False, True])
 def test_restore_denies_no_file_of_a_root_that_follows_the_checkpoints(testbed, has_trigger):
     """The checkpoints are copied first, and everything else atomically. The trigger is a checkpoint
     in between. The old files keep their segment from being replaced."""
@@ -40,4 +42,4 @@ def test_restore_denies_no_file_of_a_root_that_follows_the_checkpoints(testbed, 
     (exit_code,) = wait_until(
         lambda: {0, EXIT_ABSENT} & {run_get(tier.servers[0], "recent.mp4").returncode},
         "an answer to get")
-    check_promise(exit_code == 0, "get calls a file absent that the archive's catalog has")
+    assert exit_code == 0, "get calls a file absent that the archive's catalog has"

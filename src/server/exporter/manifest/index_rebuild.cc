@@ -17,14 +17,6 @@ using catalog::RestoreScope;
 constexpr std::size_t kMaxRootCommitCount = 256;
 constexpr std::size_t kMaxManifestCheckCount = 32;
 
-bool lacks_root(const Context& context, const Checkpoints& checkpoints) {
-  return std::ranges::any_of(merge_roots(checkpoints), [&](const auto& entry) {
-    const auto& [truck, root] = entry;
-    return context.coordinator.get_replica_rank(truck) &&
-           context.store.find_catalog_root(truck).value_or(storage::AgedRoot()).root < root;
-  });
-}
-
 }  // namespace
 
 IndexRebuild::IndexRebuild(Context& context) : context_(context) {
@@ -158,11 +150,9 @@ void IndexRebuild::check_later_manifests(const Checkpoints& checkpoints) {
 // have granted its ordinals again. Its predecessor's segments may also be deleted.
 void IndexRebuild::search_roots(Checkpoints checkpoints) {
   const bool has_horizon = !compute_horizon(checkpoints).empty();
-  // A reboot alone must not wait for a request per truck.
-  const bool is_disk_old =
-      pass_->scope == RestoreScope::kAll ||
-      (pass_->scope == RestoreScope::kRecent && lacks_root(context_, checkpoints));
-  if (pass_->stage == Stage::kLateCheckpoints || (has_horizon && !is_disk_old)) {
+  // A backup may have every root of the checkpoints, and a copy of the archive later ones.
+  if (pass_->stage == Stage::kLateCheckpoints ||
+      (has_horizon && pass_->scope == RestoreScope::kUnread)) {
     return restore_roots(std::move(checkpoints), {});
   }
   const auto handle_roots = [this, checkpoints, has_horizon](const Expected<LatestRoots>& found) {
@@ -176,12 +166,19 @@ void IndexRebuild::search_roots(Checkpoints checkpoints) {
     }
     if (found->roots.empty() || !checkpoints.empty() || context_.store.find_next_catalog_root(""))
       return restore_roots(checkpoints, found->roots);
+    // Only the disks of a truck's replicas show whether its root is in use.
+    const auto is_own = [this](const TruckRoot& root) {
+      return context_.coordinator.get_replica_rank(root.truck).has_value();
+    };
+    if (std::ranges::none_of(found->roots, is_own)) return restore_roots({}, {});
     check_abandoned_upgrade(
         context_.defer_callback([this, roots = found->roots](const Expected<>& result) {
           result ? restore_roots({}, roots) : handle_failure(result.error());
         }));
   };
-  find_latest_roots(context_, context_.defer_callback(handle_roots));
+  // A reboot must not wait for a request per truck.
+  find_latest_roots(context_, merge_roots(has_horizon ? checkpoints : Checkpoints()),
+                    context_.defer_callback(handle_roots));
 }
 
 // Release 0.2 starts only without checkpoints, and then reuses the ordinals of the roots' entries.

@@ -1,5 +1,7 @@
 #include "server/exporter/segment/latest_roots.h"
 
+#include <set>
+
 #include "base/tagged_codec.h"
 #include "server/exporter/core/concurrent_steps.h"
 #include "server/exporter/core/operation.h"
@@ -12,8 +14,8 @@ constexpr std::size_t kMaxRootReadCount = 32;
 
 class CatalogListing final : public Operation<LatestRoots> {
  public:
-  CatalogListing(Context& context, ResultCallback callback)
-      : Operation(std::move(callback)), context_(context) {}
+  CatalogListing(Context& context, std::set<std::string> known_keys, ResultCallback callback)
+      : Operation(std::move(callback)), context_(context), known_keys_(std::move(known_keys)) {}
 
   void start() { list_page(""); }
 
@@ -30,7 +32,7 @@ class CatalogListing final : public Operation<LatestRoots> {
       if (directory != last_directory_ && key.starts_with(directory + "/roots/") &&
           parse_key_number(key)) {
         last_directory_ = directory;
-        keys_.push_back(key);
+        if (!known_keys_.contains(key)) keys_.push_back(key);
       }
     }
     if (page.is_truncated) {
@@ -59,17 +61,23 @@ class CatalogListing final : public Operation<LatestRoots> {
   }
 
   Context& context_;
+  const std::set<std::string> known_keys_;
   const KeyLayout layout_ = context_.archive.get_layout();
   const std::string prefix_ = layout_.get_catalog_prefix();
-  std::string last_directory_;  // Of the last element of `keys_`.
+  std::string last_directory_;  // Of the last root that was found.
   std::vector<std::string> keys_;
   LatestRoots result_;
 };
 
 }  // namespace
 
-void find_latest_roots(Context& context, Callback<LatestRoots> callback) {
-  start_operation<CatalogListing>(context, std::move(callback));
+void find_latest_roots(Context& context,
+                       const std::map<std::string, storage::CatalogRoot>& known_roots,
+                       Callback<LatestRoots> callback) {
+  std::set<std::string> known_keys;
+  for (const auto& [truck, root] : known_roots)
+    known_keys.insert(make_root_object_key(context.archive.get_layout(), truck, root.number));
+  start_operation<CatalogListing>(context, std::move(known_keys), std::move(callback));
 }
 
 }  // namespace haul::exporter

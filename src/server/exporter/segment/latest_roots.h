@@ -13,6 +13,9 @@ struct LatestRoots {
 };
 
 // The latest root object of each truck. Like update_root(), a caller may commit it.
-void find_latest_roots(Context& context, Callback<LatestRoots> callback);
+// It omits those of `known_roots`.
+void find_latest_roots(Context& context,
+                       const std::map<std::string, storage::CatalogRoot>& known_roots,
+                       Callback<LatestRoots> callback);
 
 }  // namespace haul::exporter
