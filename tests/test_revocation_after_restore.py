@@ -2,15 +2,16 @@
 
 import shutil
 
+import pytest
+
 from harness import wait_until
 from harness.monitoring import MonitoredServer
-from test_expected_failures import check_promise, expect_failure
 from test_revocation import install_list, revoke_holder
 
 OPERATOR = "former-operator"
 
 
-@expect_failure()
+@pytest.mark.parametrize("has_trigger", [False, True])
 def test_restored_server_takes_no_order_from_a_revoked_operator(testbed, has_trigger):
     """The trigger is that the archive is unavailable at the start."""
     archive = testbed.make_path("archive")
@@ -38,4 +39,4 @@ def test_restored_server_takes_no_order_from_a_revoked_operator(testbed, has_tri
     path.write_text('rule = [{pattern = "*", expendable = true, max_age = "1s"}]\n')
     result = testbed.run_haul("fleet", "configure", "--admin", server.admin_address,
                               "--credentials", credentials, path)
-    check_promise(result.returncode != 0, f"the revoked operator's order is {result.stdout}")
+    assert result.returncode != 0, f"the revoked operator's order is {result.stdout}"

@@ -12,4 +12,10 @@ anyway, so the wait would stop none.
 
 **Test:** tests/test_revocation_after_restore.py.
 
-Open.
+**Fix:** A server whose disk may be a backup accepts nobody while it rebuilds and has not read the lists. No peer's offer ends that.
+
+**Rejected:** Waiting from the start of the process would stop running agents after a power failure with one dead server and the archive
+down. Waiting beyond the rebuild would let one damaged list stop every truck after each reboot.
+
+**Remaining, and cost:** A restored server of a cluster still serves until it has caught up with its peers, and after a rebuild that ends
+before the lists are read. After a reboot of all servers during an outage of the archive, orders and reports now wait for it too.

@@ -149,6 +149,8 @@ bool Node::may_replace_cluster(const catalog::ArchivedCluster& cluster) const {
   return components_->identity.may_replace_cluster(cluster);
 }
 
+bool Node::is_rebuilding() const { return components_->context.condition.is_rebuilding; }
+
 bool Node::may_lack_history() const { return components_->context.recovery.may_lack_history(); }
 
 bool Node::needs_archive_check() const { return !components_->context.recovery.is_checked(); }

@@ -83,6 +83,8 @@ class Node final : public Task, public catalog::Coordinator {
   void note_recent_manifests_read() override;
   void announce_manifest(const catalog::ManifestCursor& cursor) override;
   void set_rebuilding(bool is_rebuilding) override;
+  // This server accepts no upload until it has read the archive's manifests.
+  [[nodiscard]] bool is_rebuilding() const;
   [[nodiscard]] const catalog::ArchiveRegister& get_archive_register() const override;
   void merge_archive_register(const catalog::ArchiveRegister& other) override;
   [[nodiscard]] bool lacks_export_target() const override;

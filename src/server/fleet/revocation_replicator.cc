@@ -95,7 +95,7 @@ DocumentReply RevocationReplicator::handle_request(const RevocationRequest& requ
   }
   DocumentReply reply{.access_digest = store_.get_table().get_access_digest(),
                       .revocation_digest = digest_,
-                      .is_awaiting_archive = is_awaiting_archive_};
+                      .is_awaiting_archive = is_awaiting_archive()};
   if (request.offset && *request.offset < offer_.size()) {
     const Bytes rest = Bytes(offer_).subspan(*request.offset);
     const Bytes page = rest.first(std::min(rest.size(), kOfferPageSize));

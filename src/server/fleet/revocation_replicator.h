@@ -59,11 +59,13 @@ class RevocationReplicator final : public Task {
     return unsigned_serials_;
   }
   // True once this server has the revocations of a majority, of which it may be a part.
-  [[nodiscard]] bool is_caught_up() const { return is_caught_up_ && !is_awaiting_archive_; }
+  [[nodiscard]] bool is_caught_up() const { return is_caught_up_ && !is_awaiting_archive(); }
   // Only the archive may have a revocation. It also ends with the offer of a peer that does not
   // wait.
   void set_awaiting_archive(bool is_awaiting) { is_awaiting_archive_ = is_awaiting; }
-  [[nodiscard]] bool is_awaiting_archive() const { return is_awaiting_archive_; }
+  // The same for a disk that may be a backup. No offer ends it, since the peers' may be too.
+  void set_restoring(bool is_restoring) { is_restoring_ = is_restoring; }
+  [[nodiscard]] bool is_awaiting_archive() const { return is_awaiting_archive_ || is_restoring_; }
 
   void process(TimePoint now) override;
   [[nodiscard]] TimePoint get_next_deadline() const override;
@@ -108,6 +110,7 @@ class RevocationReplicator final : public Task {
   std::uint64_t change_count_ = 0;
   bool is_caught_up_ = false;
   bool is_awaiting_archive_ = false;
+  bool is_restoring_ = false;
   bool is_upgrading_ = false;
   TimePoint next_poll_time_;
 };

@@ -90,6 +90,9 @@ void FleetService::update_revocation_store() {
   if (store == nullptr) return;
   fleet::RevocationReplicator& revocations = access_.get_revocations();
   if (!store->is_first_read_pending()) revocations.set_awaiting_archive(false);
+  const cluster::Node& node = backend_.get_node();
+  revocations.set_restoring(!store->has_read_lists() && node.may_lack_history() &&
+                            node.is_rebuilding());
   const std::uint64_t change_count = revocations.get_change_count();
   if (std::exchange(revocation_change_count_, change_count) != change_count) store->request_pass();
 }

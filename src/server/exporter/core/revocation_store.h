@@ -24,6 +24,7 @@ class RevocationStore {
   virtual void request_pass() = 0;
   // The server has a new disk or rebuilds its index, and has not merged the archive's lists yet.
   [[nodiscard]] virtual bool is_first_read_pending() const = 0;
+  [[nodiscard]] virtual bool has_read_lists() const = 0;
 };
 
 }  // namespace haul::exporter

@@ -20,6 +20,7 @@ class RevocationArchive final : public Task, public RevocationStore {
   void set_hooks(Hooks hooks) override { hooks_ = std::move(hooks); }
   void request_pass() override { is_pass_due_ = true; }
   [[nodiscard]] bool is_first_read_pending() const override;
+  [[nodiscard]] bool has_read_lists() const override { return has_read_lists_; }
 
   void process(TimePoint now) override;
   [[nodiscard]] TimePoint get_next_deadline() const override;
