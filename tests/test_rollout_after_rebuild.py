@@ -2,14 +2,16 @@
 
 import time
 
+import pytest
+
 from harness.monitoring import MonitoredServer
-from test_expected_failures import check_promise, expect_failure, poll_condition
+from test_expected_failures import poll_condition
 from test_fleet_control import ON_REQUEST, configure_trucks, wait_for_document
 from test_fleet_restore import restart_without_orders, start_agent
 from test_groups import QUOTA
 
 
-@expect_failure()
+@pytest.mark.parametrize("has_trigger", [False, True])
 def test_new_rollout_replaces_one_that_the_server_has_lost(testbed, has_trigger):
     """The trigger is the loss of the orders. The steps after it are those of docs/fleet.md."""
     server = MonitoredServer(testbed)
@@ -26,5 +28,5 @@ def test_new_rollout_replaces_one_that_the_server_has_lost(testbed, has_trigger)
     poll_condition(lambda: agent.run_control()["links"][0]["monthly_quota"], 10)
     path = agent.add_file("clip.mp4", 1000)
     poll_condition(lambda: not path.exists(), 5)
-    check_promise(path.exists(), "the lost rollout's rule has deleted the unsaved clip.mp4")
+    assert path.exists(), "the lost rollout's rule has deleted the unsaved clip.mp4"
     wait_for_document(server, "group_configuration", "applied")

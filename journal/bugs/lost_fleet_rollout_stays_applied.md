@@ -8,6 +8,10 @@ new rollout nor `--percent 0` reaches that truck, so the steps of docs/fleet.md 
 
 **Cause:** `GroupIndex::is_version_known()` replaces a version from before the first layer only if the truck has a group.
 
-**Test:** tests/test_rollout_after_rebuild.py.
+**Test:** tests/test_rollout_after_rebuild.py, `LaterFleetConfigurationEndsALostRollout` and `LaterRolloutReplacesALostOne`.
 
-Open.
+**Fix:** The lowest bit of a version's hash now says whether the content has any layer with a selector. One without is replaced after
+any later configuration or rollout for the fleet, since those end it whatever the servers have lost. Replacing every old version was
+rejected: it would withdraw a group that the operator has not set again yet.
+
+**Remaining:** A lost rollout to a selector, or one that release 0.3.0 delivered, stays until a group of the truck is set.

@@ -256,6 +256,21 @@ TEST_F(ConfigurationDeliveryTest, TruckKeepsItsGroupAfterARebuildUntilThatGroupI
   EXPECT_THAT(truck.history, ElementsAre("|old", "|rollout+new"));
 }
 
+TEST_F(ConfigurationDeliveryTest, LaterFleetConfigurationEndsALostRollout) {
+  Truck& truck = start_truck_in_rollout();
+  replace_disks({});
+  EXPECT_EQ(truck.history.back(), "old|new");
+  set_fleet("final");
+  EXPECT_THAT(truck.history, ElementsAre("old|new", "final|"));
+}
+
+TEST_F(ConfigurationDeliveryTest, LaterRolloutReplacesALostOne) {
+  Truck& truck = start_truck_in_rollout();
+  replace_disks({});
+  set_group({}, "newest", 100);
+  EXPECT_THAT(truck.history, ElementsAre("old|new", "old|newest"));
+}
+
 TEST_F(ConfigurationDeliveryTest, TruckKeepsItsGroupAfterARestoreFromAnOlderBackup) {
   Truck& truck = start_truck_in_group();
   const DocumentTable backup = hosts_["0"].disk;

@@ -21,6 +21,11 @@ std::uint64_t compute_hash(Bytes bytes) {
   return load_big_endian<std::uint64_t>(compute_sha256(bytes).data());
 }
 
+// Their hash is even. That of any other content, and each of release 0.3.0, is odd.
+bool has_only_fleet_layers(GroupVersion version) {
+  return version.hash != 0 && version.hash % 2 == 0;
+}
+
 // The more specific selector wins, whatever the order of the writes.
 auto get_precedence(const admin::GroupLayer& layer) {
   return std::tuple<std::size_t, const upload::Labels&, bool>(layer.selector.size(), layer.selector,
@@ -134,6 +139,7 @@ auto GroupIndex::get_assignment(const std::string& truck, std::uint64_t held_ver
     if (selector_keys_.contains(key)) order_version = std::max(order_version, version);
   }
   std::uint64_t write_version = order_version;
+  std::uint64_t fleet_order_version = fleet_version.value_or(fleet_version_);
   bool has_group = false;
   std::vector<std::size_t> indexes;
   for (std::size_t index = 0; index < layers_.size(); ++index) {
@@ -145,6 +151,7 @@ auto GroupIndex::get_assignment(const std::string& truck, std::uint64_t held_ver
     const bool is_withdrawn = !is_active && !layer.text.empty();
     write_version = std::max(write_version, layer.version + (is_withdrawn ? 1000 : 0));
     has_group |= !layer.percent;
+    if (layer.selector.empty()) fleet_order_version = std::max(fleet_order_version, layer.version);
     const bool is_included = is_active && is_in_rollout(truck, layer.percent.value_or(100));
     if (is_included) indexes.push_back(index);
     if (is_included || !layer.percent) order_version = std::max(order_version, layer.start_version);
@@ -154,9 +161,13 @@ auto GroupIndex::get_assignment(const std::string& truck, std::uint64_t held_ver
   Assignment assignment{{get_write_seconds(write_version), content.hash}, content.bytes};
   if (held.hash != content.hash ||
       (held_version != 0 && held.unix_seconds < get_write_seconds(order_version))) {
-    assignment.relation = is_version_known(held, assignment.version, truck_labels, has_group)
-                              ? Relation::kDifferent
-                              : Relation::kUnknown;
+    // A later order for the fleet ends a rollout to it, even one that the servers have lost.
+    const bool has_ended =
+        has_only_fleet_layers(held) && held.unix_seconds < get_write_seconds(fleet_order_version);
+    assignment.relation =
+        has_ended || is_version_known(held, assignment.version, truck_labels, has_group)
+            ? Relation::kDifferent
+            : Relation::kUnknown;
   }
   for (const std::size_t index : indexes) {
     const Layer& layer = layers_[index];
@@ -204,8 +215,9 @@ auto GroupIndex::join_layers(const std::vector<std::size_t>& indexes) const -> C
     if (!bytes.empty()) bytes.push_back(upload::kLayerSeparator);
     bytes.insert(bytes.end(), layers_[index].text.begin(), layers_[index].text.end());
   }
-  const std::uint64_t hash =
-      bytes.empty() ? 0 : GroupVersion::decode(compute_hash(bytes) >> 16 | 1).hash;
+  std::uint64_t hash = bytes.empty() ? 0 : GroupVersion::decode(compute_hash(bytes) >> 16 | 1).hash;
+  const auto is_for_fleet = [this](std::size_t index) { return layers_[index].selector.empty(); };
+  if (hash != 0 && std::ranges::all_of(indexes, is_for_fleet)) hash = (hash - 1) | 2;
   if (contents_.size() == kMaxCachedAssignmentCount) contents_.clear();
   return contents_[indexes] = {std::make_shared<Buffer>(std::move(bytes)), hash};
 }
