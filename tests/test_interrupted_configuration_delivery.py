@@ -6,9 +6,11 @@ import select
 import socket
 import threading
 
+import pytest
+
 from harness.agents import Agent
 from harness.uploads import Route
-from test_expected_failures import check_promise, expect_failure, poll_condition
+from test_expected_failures import poll_condition
 from test_fleet_control import ON_REQUEST, configure_trucks
 from test_groups import label_trucks
 
@@ -55,7 +57,7 @@ class LimitedProxy:
                         self.listener.sendto(datagram, client_addresses[source])
 
 
-@expect_failure(is_intermittent=True)
+@pytest.mark.parametrize("has_trigger", [False, True])
 def test_truck_runs_no_fleet_configuration_without_the_earlier_one_of_its_group(testbed,
                                                                                 has_trigger):
     """The trigger is the outage. Each combination that the operator has ordered keeps the clip."""
@@ -79,4 +81,4 @@ def test_truck_runs_no_fleet_configuration_without_the_earlier_one_of_its_group(
     poll_condition(lambda: not path.exists(), 8)
     proxy.remaining_bytes = math.inf
     agent.wait_for_log("applied the group_configuration")
-    check_promise(path.exists(), f"clip.mp4 has left the spool: {agent.process.read_stderr()}")
+    assert path.exists(), f"clip.mp4 has left the spool: {agent.process.read_stderr()}"

@@ -2,15 +2,16 @@
 
 import shutil
 
+import pytest
+
 from harness.ingest_tier import IngestTier
-from test_expected_failures import check_promise, expect_failure
 from test_fleet_control import ON_REQUEST, configure_trucks, make_agent
 from test_groups import label_trucks
 
 FLEET_CONFIGURATION = '[[rule]]\npattern = "*.mp4"\n'
 
 
-@expect_failure(is_intermittent=True)
+@pytest.mark.parametrize("has_trigger", [False, True])
 def test_renamed_agent_uploads_no_file_that_its_group_keeps(testbed, has_trigger):
     """The trigger is that the agent keeps its state directory."""
     tier = IngestTier(testbed, "", 1)
@@ -29,4 +30,4 @@ def test_renamed_agent_uploads_no_file_that_its_group_keeps(testbed, has_trigger
         shutil.rmtree(agent.state_directory)
     agent.start()
     agent.wait_for_log("applied the group_configuration")
-    check_promise(path.exists(), f"clip.mp4 has left the spool: {agent.process.read_stderr()}")
+    assert path.exists(), f"clip.mp4 has left the spool: {agent.process.read_stderr()}"

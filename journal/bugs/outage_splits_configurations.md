@@ -11,4 +11,7 @@ documents. A server sends those that replace a group's configuration after that 
 
 **Test:** tests/test_interrupted_configuration_delivery.py.
 
-Open.
+**Fix:** The last part of a configuration has `has_successor` if another follows in the same write. The agent stores them only together, and
+asks for all again on its next connection. Sending the group first only moves the gap.
+
+**Cost:** One tagged field, and an interrupted delivery starts again from its first configuration. Released agents ignore the field.

@@ -10,4 +10,6 @@ takes it for an agent that has subscribed, and confirms the subscription before 
 
 **Test:** tests/test_renamed_truck_groups.py.
 
-Open.
+**Fix:** Until its first subscription, an agent names no fleet configuration that it held before, so the server sends everything before the
+confirmation. It ignores a lower version than its own. A longer wait was rejected as a guess, and forgetting the fleet's configuration
+because that may name the servers.

@@ -144,14 +144,13 @@ void RemoteControl::process(TimePoint now) {
 
 // A single run may end before an order would reach it, so each waits as a new state does.
 bool RemoteControl::has_orders() const {
-  return context_.config.runs_once ? has_subscribed_in_run_
-                                   : context_.store.get_state().truck.has_subscribed;
+  return context_.config.runs_once ? has_subscribed_in_run_ : has_subscribed();
 }
 
 // A new state has no confirmed configuration, and its own file may permit what the order forbids.
 bool RemoteControl::is_suspended() const {
-  return trial_.has_suspended_document() || (!context_.store.get_state().truck.has_subscribed &&
-                                             trial_.has_unresolved_configuration());
+  return trial_.has_suspended_document() ||
+         (!has_subscribed() && trial_.has_unresolved_configuration());
 }
 
 std::optional<Error> RemoteControl::find_conflict() const {
@@ -171,8 +170,7 @@ void RemoteControl::check_first_subscription() {
   const upload::Connection* connection = channel_->get_connection();
   bool is_finished = connection != nullptr && !connection->has_unconfirmed_bytes();
   // A server replaces a configuration only after it has asked its peers.
-  if (is_finished && context_.store.get_state().truck.has_subscribed &&
-      !trial_.list_reports().empty()) {
+  if (is_finished && has_subscribed() && !trial_.list_reports().empty()) {
     is_finished = context_.now - connection->get_welcome_time() >= kDocumentWaitTime;
   }
   if (is_finished && trial_.has_state(State::kPending)) {
@@ -225,11 +223,16 @@ void RemoteControl::handle_connection() {
        {DocumentKind::kListingOrder, lister_.get_order_version()}},
       /*accepts_stamps=*/true};
   for (const control::SettingsSlot& slot : trial_.get_slots()) {
-    subscribe.held.push_back({slot.kind, slot.latest.version});
+    // A server delays the groups of a truck that holds a configuration, so a renamed one asks as a
+    // new one does.
+    const bool is_from_previous_name = slot.kind == DocumentKind::kFleetConfiguration &&
+                                       slot.state != State::kOnTrial && !has_subscribed();
+    subscribe.held.push_back({slot.kind, is_from_previous_name ? 0 : slot.latest.version});
   }
   channel_->send_message(subscribe);
   channel_->send_message(upload::Heartbeat{});  // Its answer is immediate.
   assembler_ = {};
+  received_configurations_.clear();
   has_all_documents_ = false;
   reports_.repeat_report();
   last_handle_ = reservation_count_ = 0;
@@ -272,12 +275,27 @@ Expected<> RemoteControl::handle_message(const upload::ServerMessage& message) {
     HAUL_TRY(pipeline_->set_requests(document));
   } else if (document.id.kind == DocumentKind::kListingOrder) {
     lister_.handle_order(document.id.version);
+  } else if (is_configuration_kind(document.id.kind)) {
+    add_configuration(document, part->has_successor);
   } else {
     trial_.add_document(document);
     skip_superseded_certificate();
   }
   store_state();
   return {};
+}
+
+// After an outage between two of them, the truck would run a combination that nobody has ordered.
+void RemoteControl::add_configuration(const upload::TruckDocument& document, bool has_successor) {
+  const auto slot =
+      std::ranges::find(trial_.get_slots(), document.id.kind, &control::SettingsSlot::kind);
+  // The subscription has not named the held version, which this server may lack.
+  const bool is_outdated = document.id.kind == DocumentKind::kFleetConfiguration &&
+                           !has_subscribed() && document.id.version < slot->latest.version;
+  if (!is_outdated) received_configurations_[document.id.kind] = document;
+  if (has_successor) return;
+  for (const auto& [kind, configuration] : std::exchange(received_configurations_, {}))
+    trial_.add_document(configuration);
 }
 
 void RemoteControl::handle_reservation(const upload::UploadReply& reply) {

@@ -58,9 +58,13 @@ class RemoteControl final : public Task {
   void store_slow_route();
   void handle_connection();
   Expected<> handle_message(const upload::ServerMessage& message);
+  void add_configuration(const upload::TruckDocument& document, bool has_successor);
   void handle_reservation(const upload::UploadReply& reply);
   void request_session_number();
   void repeat_updates();
+  [[nodiscard]] bool has_subscribed() const {
+    return context_.store.get_state().truck.has_subscribed;
+  }
   [[nodiscard]] bool has_orders() const;
   [[nodiscard]] bool is_suspended() const;
   void check_first_subscription();
@@ -84,6 +88,8 @@ class RemoteControl final : public Task {
   control::ReportSchedule reports_;
   control::ReportStamper stamper_{context_.now, environment_.read_system_time()};
   upload::DocumentAssembler assembler_;
+  // On this connection, until the last of those that take effect together has arrived.
+  std::map<upload::DocumentKind, upload::TruckDocument> received_configurations_;
   std::map<std::string, Allowance> allowances_;  // By link.
   upload::Handle last_handle_ = 0;
   upload::Handle session_handle_ = 0;    // Of the last request for a session number.

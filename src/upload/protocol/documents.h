@@ -37,6 +37,11 @@ enum class DocumentKind : std::uint8_t {
   kGroupConfiguration = 7,
 };
 
+constexpr bool is_configuration_kind(DocumentKind kind) {
+  return kind == DocumentKind::kFleetConfiguration || kind == DocumentKind::kGroupConfiguration ||
+         kind == DocumentKind::kTruckConfiguration;
+}
+
 struct DocumentVersion {
   DocumentKind kind{};
   std::uint64_t version = 0;  // 0: none.
@@ -62,7 +67,9 @@ struct DocumentPart {
   Buffer bytes;
   ReservedField sequence;
   std::optional<ReportStamp> stamp;  // Only at offset 0.
-  HAUL_FIELDS(document, size, offset, bytes, sequence, stamp)
+  // Only in a configuration's last part: it takes effect together with the next configuration.
+  bool has_successor = false;
+  HAUL_FIELDS(document, size, offset, bytes, sequence, stamp, has_successor)
 };
 
 // The server has accepted a document from the truck, which otherwise sends it again later.

@@ -1,5 +1,8 @@
 #include "upload/server/document_exchange.h"
 
+#include <algorithm>
+#include <iterator>
+
 namespace haul::upload {
 
 void DocumentExchange::handle_subscription(const Subscribe& subscription) {
@@ -29,6 +32,8 @@ bool DocumentExchange::replaces_higher_version(DocumentKind kind,
 
 void DocumentExchange::send_documents(Buffer& output) {
   if (!std::exchange(is_changed_, false) || !hooks_.list_documents) return;
+  std::vector<DocumentPart> parts;
+  std::optional<std::size_t> configuration_end_index;
   for (TruckDocumentPtr document : hooks_.list_documents(truck_, held_versions_)) {
     if (!accepts_stamps_ && document->translation) document = document->translation;
     const auto [kind, version] = document->id;
@@ -37,10 +42,12 @@ void DocumentExchange::send_documents(Buffer& output) {
                                      replaces_higher_version(kind, held_version)))
       continue;
     held_version = version;
-    for (DocumentPart& part : split_document(*document)) {
-      append_frame(output, ServerMessage(std::move(part)));
-    }
+    std::ranges::move(split_document(*document), std::back_inserter(parts));
+    if (!is_configuration_kind(kind)) continue;
+    if (configuration_end_index) parts[*configuration_end_index].has_successor = true;
+    configuration_end_index = parts.size() - 1;
   }
+  for (DocumentPart& part : parts) append_frame(output, ServerMessage(std::move(part)));
 }
 
 Expected<> DocumentExchange::handle_part(const DocumentPart& part, std::size_t max_buffered_bytes,
