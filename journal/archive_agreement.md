@@ -20,7 +20,9 @@ server confirms nothing that depends on the archive.
   location that both commands print.
 
 The first version refused every such claim, and failed `test_an_upload_under_a_wrong_prefix_hides_no_file`: `export.cluster_id` is how an operator keeps
-accidental uploads as a second cluster. That setting therefore still permits the claim, and the earlier objects then outlive their removal.
+accidental uploads as a second cluster. That setting permits the claim only beside a cluster that these servers may have replaced, or at a confirmed location
+(`AConfiguredIdPermitsNoMoveToAnUnrelatedClustersLocation`). The earlier objects then outlive their removal, which reports them as kept. A single server may have
+replaced any other single server, so its claim is always permitted there.
 
 ## Cost
 

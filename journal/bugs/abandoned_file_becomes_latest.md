@@ -12,7 +12,7 @@ The same rule ends the repeated ordinal that `models/order.m` found for an index
 **Rejected.** If `send` outranked every granted epoch, each later file of a running agent would have to renew its epoch. Agents of release 0.2.0 would not, and replicas that are not current can miss the `send`; both would hide the agent's later files.
 Refusing the late Seal on the replicas that know the reservation fails too, since the one that missed it spreads its completion.
 
-**Not covered.** An agent of an earlier release. `get --partial` without an upload id can still select the abandoned prefix.
+**Not covered.** An agent of an earlier release. `get --partial` was [fixed later](partial_get_returns_abandoned_file.md).
 
 **Cost.** One more round trip and one more sync for each small file of an agent; files overlap, so a backlog loses less. `agent --once` with 2,000 files of 2 kB over an emulated link of 50 Mbit/s took 2.3 s
 instead of 1.4 s at an RTT of 2 ms, and 3.7 s instead of 2.6 s at 100 ms (one run each, against release 0.2.0, on a loaded machine). One flag in the Open.

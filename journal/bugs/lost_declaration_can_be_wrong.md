@@ -19,3 +19,4 @@ An independent review found this argument sound.
 - While its peer address accepts a connection. A replacement host with the same address would block the declaration for good, and the script's server is stopped.
 - While another replica has an empty or old disk. That is exactly when the cluster waits, and so the reason for the command.
 - Answering "unavailable" for every unknown name of those partitions afterwards. Nothing records which names the server had, so `list` would never work again.
+- Answering so only until the operator confirms, as after a deleted data directory. There the confirmation is the operator's first statement. Here it would repeat `--lost`, on the same knowledge.

@@ -18,3 +18,6 @@ without an `on_request` rule had no control connection, which was [fixed later](
 connection times out, the first file took 162 s.
 
 **Test:** `RemoteControlTest.NewStateUploadsNothingBeforeItHasItsConfiguration`, `SpaceTest.NewStateWaitsForItsOrders`.
+
+Removing the 120 s was examined again and not done: an agent that cannot parse one order would then never upload, and its spool
+would overflow. A fix has to fetch the orders over the upload connection.

@@ -1,4 +1,4 @@
-# Open: `get --partial` returns an abandoned file
+# `get --partial` returned an abandoned file
 
 **Found by** the developers' [earlier note](abandoned_file_becomes_latest.md), and shown by an independent test. A paused server delivers a killed agent's bytes after `send` has saved that name. Their ordinal is higher, so
 `get --partial` and `get --follow` select them. A plain `get` is right.
@@ -13,4 +13,10 @@
 | Store the attempt before accepting its bytes | A round trip and a sync before the first byte of each log |
 | The agent confirms its attempt after the first commit | Sound. It needs a flag in the Open, a message, a field in the state and a sync for each unfinished upload, and does not cover released agents. Not built |
 
-**Test.** The reproduction of this name is an expected failure.
+**Fix.** The servers no longer guess. If an agent's unsealed version outranks one of `send`, a query without an upload id exits with 2 and names both ids. It answers if the file's declared modification time is later
+than that version's save, which holds for a log that is opened afterwards.
+
+**Cost, and what remains.** An old file that an agent uploads after a `send` of its name needs `--upload-id` until it is complete. A truck whose clock is ahead by more than the time between the agent's Open and the
+`send` still gets the abandoned prefix.
+
+**Test.** `AbandonedPrefixIsNotTheNewestVersionAfterASend`, and the reproduction of this name.

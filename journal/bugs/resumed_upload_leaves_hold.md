@@ -7,4 +7,7 @@ upload resumes when the recording's date is no longer ahead. The hold is still l
 
 **Test.** `test_postdated_recording_stays_held_after_its_upload_is_resumed` in `tests/test_hold_on_interrupted_upload.py`.
 
-Open.
+**Fix.** A replica compares the declared date with its own when an attempt opens, and stores the result as `is_start_estimated`, which merges only upwards. Deriving it in `merge_states` was rejected, since a state would
+then differ from its merge with itself.
+
+**Cost.** A file that is over a minute ahead at its Open matches more holds for good. A prefix that release 0.3.0 stored has no such evidence.

@@ -7,4 +7,5 @@ upgrade the first applies, and the agent deletes that unsaved file early, with a
 
 **Test.** `test_wider_pattern_does_not_shorten_max_age` in `tests/test_expendable_rule_upgrade.py`.
 
-Open.
+**Fix.** The rule that matches only by characters applies only if it cannot delete the file earlier: by a shorter `max_age`, a lower priority, or `on_request`. Otherwise the rule of release 0.3.0 applies.
+`RuleSetTest.CodePointsDeleteNoExpendableFileEarlier` covers each.
