@@ -1,5 +1,7 @@
 """An upgraded cluster that reboots between its first catalog root and its first checkpoint."""
 
+import pytest
+
 from harness import wait_until
 from harness.export_checks import export_files, make_config
 from harness.ingest_tier import read_status
@@ -8,7 +10,6 @@ from harness.releases import get_previous_binary
 from harness.s3_stub import make_error
 from test_archive import run_get
 from test_catalog import SETTINGS, list_keys, start_tier
-from test_expected_failures import check_promise, expect_failure
 
 
 def refuse_checkpoint(request):
@@ -25,7 +26,7 @@ def has_archive_check_ended(tier):
     return tier.servers[0].run_admin("list").returncode == 0
 
 
-@expect_failure()
+@pytest.mark.parametrize("has_trigger", [False, True])
 def test_upgraded_cluster_answers_after_a_reboot(testbed, has_trigger):
     """Two of the five servers are no replica of the truck, and so have no root."""
     binary, testbed.binary = testbed.binary, get_previous_binary()
@@ -47,5 +48,5 @@ def test_upgraded_cluster_answers_after_a_reboot(testbed, has_trigger):
     for server in tier.servers:
         server.start()
     wait_until(lambda: list_refusals(tier) or has_archive_check_ended(tier), "the archive check")
-    check_promise(not list_refusals(tier), list_refusals(tier))
+    assert not list_refusals(tier), list_refusals(tier)
     assert run_get(tier.servers[0], "clip.mp4").returncode == 0

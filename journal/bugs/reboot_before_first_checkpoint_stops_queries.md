@@ -11,4 +11,4 @@ cataloged truck. The time-keyed manifests remain until the first checkpoint.
 
 **Test.** `test_upgraded_cluster_answers_after_a_reboot`.
 
-Open.
+**Fix.** A server that is no replica of any of those roots neither restores nor refuses them. Their replicas do, and a refusal there stops the cluster as before.
