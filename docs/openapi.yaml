@@ -229,7 +229,7 @@ paths:
       summary: End all holds of a case, and return them
       parameters:
         - {name: case, in: query, required: true, schema: {type: string}}
-        - {name: if_tag, in: query, schema: {type: string}, description: "Required without reserve. The tag from the reservation, or from listHolds for this case. If another change has begun since, the answer is 503."}
+        - {name: if_tag, in: query, schema: {type: string}, description: "Required without reserve. The tag from the reservation, or from listHolds for this case. The first ends at most 512 holds, so repeat both requests after that many. If another change has begun since, the answer is 503."}
         - $ref: "#/components/parameters/reserve"
       responses:
         "200": {$ref: "#/components/responses/Holds"}

@@ -139,6 +139,20 @@ def test_api_and_bad_input(testbed):
     assert list_holds(server) == []
 
 
+@pytest.mark.parametrize("remainder_count", [0, 1])
+def test_large_case_is_released_in_batches(testbed, remainder_count):
+    batch_size = 512
+    server = IngestTier(testbed, "").servers[0]
+    trucks = [f"truck-{index}" for index in range(2 * batch_size + remainder_count)]
+    assert server.run_admin("hold add", "--case", "a", "--truck", *trucks).returncode == 0
+    tag = call_api(server, "/v1/holds", {"case": "a", "reserve": "true"}, "DELETE")["tag"]
+    released = call_api(server, "/v1/holds", {"case": "a", "if_tag": tag}, "DELETE")["holds"]
+    assert len(released) == batch_size
+    result = server.run_admin("hold release", "--case", "a")
+    assert result.stdout == f"released {batch_size + remainder_count} holds\n", result.stderr
+    assert list_holds(server) == []
+
+
 @pytest.mark.parametrize("server_count", [1, 3])
 def test_holds_and_releases_survive_a_restore_and_a_rebuild(testbed, server_count):
     tier = IngestTier(testbed, make_config(DirectoryTarget(testbed)), server_count)

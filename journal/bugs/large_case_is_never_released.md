@@ -6,6 +6,7 @@ releases nothing (H4). Each attempt also fails `hold list` for 30 to 60 s. Relea
 **Cause.** `run_ballots()` in `src/server/cluster/quorum/policy_ballots.cc` reserves 512 records at a time, in sequence. After `kPolicyIdleTimeout` a read settles the first ones, which ends the tag. After 15 s the client gives up
 without a tag. No attempt keeps any progress.
 
-**Test.** None in CI, since the additions alone take over a minute. Add the holds, delay each PUT with `S3Stub.get_delay_s`, and repeat the release.
+**Fix.** A reservation covers the first 512 holds of the case, and `hold release` repeats until fewer were left, so every round keeps its progress. Reserving only those, and releasing the others unreserved, was
+rejected: an abandoned command could then end a hold that a later `hold list` has shown.
 
-Open.
+**Test.** `test_large_case_is_released_in_batches`. The slow archive was run by hand, since its additions alone take over a minute.

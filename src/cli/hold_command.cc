@@ -9,6 +9,7 @@
 #include "base/text.h"
 #include "cli/admin_options.h"
 #include "server/api/policy_protocol.h"
+#include "server/catalog/release_batch.h"
 
 namespace haul::cli {
 namespace {
@@ -117,11 +118,18 @@ Expected<> list_holds(Client& client, const HoldArguments& arguments) {
 }
 
 Expected<> release_holds(Client& client, const HoldArguments& arguments) {
-  return Client::read_json(
-      admin::send_policy_change(client, "DELETE", admin::kHoldsPath, arguments.make_parameters()),
-      [](const Json& response) {
-        return write_output(fmt::format("released {} holds\n", response.at("holds").size()));
-      });
+  std::size_t total_count = 0;
+  for (bool has_batch = true; has_batch;) {
+    const Expected<std::string> response =
+        admin::send_policy_change(client, "DELETE", admin::kHoldsPath, arguments.make_parameters());
+    if (!response && total_count > 0 && response.error().cause == ErrorCause::kNotFound) break;
+    HAUL_TRY(Client::read_json(response, [&](const Json& batch) -> Expected<> {
+      total_count += batch.at("holds").size();
+      has_batch = batch.at("holds").size() == catalog::kMaxReservedReleaseCount;
+      return {};
+    }));
+  }
+  return write_output(fmt::format("released {} holds\n", total_count));
 }
 
 void add_hold_commands(Command& root) {

@@ -1,5 +1,6 @@
 #include "server/cluster/policy/quorum_policy.h"
 
+#include "server/catalog/release_batch.h"
 #include "server/cluster/core/wall_clocks.h"
 #include "server/cluster/quorum/durable_state.h"
 #include "server/cluster/quorum/join.h"
@@ -75,6 +76,17 @@ void read_case_records(Context& context, const std::string& case_id,
                         return callback(make_unexpected(make_absent_case_error(case_id)));
                       callback(std::move(records));
                     });
+}
+
+PolicyRecords select_release_batch(const PolicyRecords& records) {
+  PolicyRecords batch;
+  std::size_t hold_count = 0;
+  for (const catalog::Version& record : records) {
+    batch.push_back(record);
+    if (!record.state.policy.content.empty()) ++hold_count;
+    if (hold_count == catalog::kMaxReservedReleaseCount) break;
+  }
+  return batch;
 }
 
 class HoldAddition : public std::enable_shared_from_this<HoldAddition> {
@@ -254,7 +266,7 @@ void QuorumPolicy::reserve_release(std::string case_id, Callback<std::string> ca
   const auto reserve_case = [this,
                              callback = std::move(callback)](Expected<PolicyRecords> records) {
     if (!records) return callback(make_unexpected(records.error()));
-    reserve_policy_records(context_, std::move(*records),
+    reserve_policy_records(context_, select_release_batch(*records),
                            [callback](const Expected<PolicyRecords>& reserved) {
                              callback(reserved.and_then(make_case_tag));
                            });
@@ -285,6 +297,9 @@ void QuorumPolicy::list_holds(Callback<Holds> callback) {
 void QuorumPolicy::release_holds(std::string case_id, Tag expected_tag, Callback<Holds> callback) {
   const auto release_case = [this, case_id, expected_tag = std::move(expected_tag),
                              callback = std::move(callback)](Expected<PolicyRecords> records) {
+    // The tag of `hold list` covers the whole case.
+    if (records && expected_tag && make_case_tag(*records) != *expected_tag)
+      records = select_release_batch(*records);
     Expected<Holds> holds = records.and_then(decode_holds);
     if (!holds) return callback(std::move(holds));
     if (expected_tag && make_case_tag(*records) != *expected_tag)
