@@ -145,7 +145,8 @@ def test_large_case_is_released_in_batches(testbed, remainder_count):
     server = IngestTier(testbed, "").servers[0]
     trucks = [f"truck-{index}" for index in range(2 * batch_size + remainder_count)]
     assert server.run_admin("hold add", "--case", "a", "--truck", *trucks).returncode == 0
-    tag = call_api(server, "/v1/holds", {"case": "a", "reserve": "true"}, "DELETE")["tag"]
+    _, body = send_request(server, "/v1/holds", {"case": "a", "reserve": "true"}, "DELETE")
+    tag = json.loads(body)["tag"]
     released = call_api(server, "/v1/holds", {"case": "a", "if_tag": tag}, "DELETE")["holds"]
     assert len(released) == batch_size
     result = server.run_admin("hold release", "--case", "a")
