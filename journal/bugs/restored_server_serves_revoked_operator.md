@@ -18,4 +18,4 @@ anyway, so the wait would stop none.
 down. Waiting beyond the rebuild would let one damaged list stop every truck after each reboot.
 
 **Remaining, and cost:** A restored server of a cluster still serves until it has caught up with its peers, and after a rebuild that ends
-before the lists are read. After a reboot of all servers during an outage of the archive, orders and reports now wait for it too.
+before the lists are read. After a reboot of all servers during an outage of the archive, orders and reports now wait for it too, and `send` exits with 75 only after 61 s.
