@@ -24,6 +24,11 @@ reaches gives up its lease, so the majority would have replaced it after the tim
   has refused within the replacement timeout, and a named member is not replaced. A single flag, "some peer is refused",
   was rejected: one forgotten old server would stop every replacement.
 
+## Peer protocol 4
+
+Holds cover more versions than in 0.3.0, and their records change by ballots. [A server of 0.3.0 deleted a held file](bugs/former_server_deletes_held_file.md),
+so protocol 4 refuses 3 by the same means. No frame has changed for it.
+
 ## Format 3
 
 Format 3 only appends fields, which 0.2.1 would skip and then drop when it rewrites a record. The migration from

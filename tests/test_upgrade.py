@@ -49,9 +49,10 @@ def test_uploads_continue_and_every_answer_is_right(testbed, has_old_clients):
 
 
 @needs_etcd
-def test_a_mixed_cluster_names_the_upgrade_step_and_replaces_no_server(testbed):
+@pytest.mark.parametrize("release", ["0.2.1", "0.3.0"])
+def test_a_mixed_cluster_names_the_upgrade_step_and_replaces_no_server(testbed, release):
     replacement_timeout_s = 10
-    new_binary, testbed.binary = testbed.binary, get_previous_binary()
+    new_binary, testbed.binary = testbed.binary, get_previous_binary(release)
     cluster = FaultCluster(testbed, 4, replacement_timeout_s=replacement_timeout_s)
     testbed.binary = new_binary
     first_member, *middle_members, last_member = cluster.members

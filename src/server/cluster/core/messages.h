@@ -18,8 +18,8 @@ namespace haul::cluster {
 
 // The range that this release speaks. Unknown fields and messages are skipped, so the lowest
 // version rises only when an older peer could no longer be ignored safely.
-inline constexpr std::uint32_t kMinPeerProtocolVersion = 3;
-inline constexpr std::uint32_t kMaxPeerProtocolVersion = 3;
+inline constexpr std::uint32_t kMinPeerProtocolVersion = 4;
+inline constexpr std::uint32_t kMaxPeerProtocolVersion = 4;
 inline constexpr std::size_t kMaxEncodedFrameSize = 16 * kMebibyte;
 // A page of records ends once estimate_size() of its entries exceeds this.
 inline constexpr std::size_t kMaxPageBytes = 2 * kMebibyte;
