@@ -2,6 +2,7 @@
 
 #include <gmock/gmock.h>
 
+#include "base/tagged_codec.h"
 #include "server/fleet/testing/document_cluster.h"
 
 namespace haul::fleet {
@@ -11,6 +12,12 @@ using testing::ElementsAre;
 using testing::IsEmpty;
 
 using DocumentReplicatorTest = DocumentCluster;
+
+// As the releases up to 0.3.0 store it.
+struct ReleasedSuspensionList {
+  std::vector<std::string> trucks;
+  HAUL_FIELDS(trucks)
+};
 
 TEST_F(DocumentReplicatorTest, AWriteNeedsTwoSyncs) {
   start_servers(3);
@@ -206,6 +213,19 @@ TEST_F(DocumentReplicatorTest, ASuspensionLastsUntilAServerDropsTheTruckFromItsL
   set_local_lists("3", "", {});
   advance_time(500ms);
   for (const char* name : {"0", "3"}) EXPECT_THAT(get_access(name).suspended_trucks, IsEmpty());
+}
+
+TEST_F(DocumentReplicatorTest, AReleasedSuspensionLastsWhileItsServerIsInTheMap) {
+  start_servers(4);
+  hosts_["2"].process.reset();
+  ASSERT_TRUE(
+      write_document("0", {"suspension/2", 1, encode_tagged(ReleasedSuspensionList{{"stolen"}})}));
+  advance_time(1s);
+  EXPECT_THAT(get_access("3").suspended_trucks, ElementsAre("stolen"));
+  get_process("3").access->set_peers({"0", "1"});
+  advance_time(500ms);
+  EXPECT_THAT(get_access("3").suspended_trucks, IsEmpty());
+  EXPECT_THAT(get_access("3").inherited_trucks, IsEmpty());
 }
 
 TEST_F(DocumentReplicatorTest, ANewServerReceivesTheDocumentsOfAFleetOnce) {

@@ -177,22 +177,37 @@ TEST_F(SettingsTrialTest, PendingConfigurationsApplyTogether) {
 }
 
 TEST_F(SettingsTrialTest, FailedConfigurationsApplyTogetherOnceTheCauseIsReplaced) {
-  for (const char* text : {"invalid", "isolating"}) {
-    trial_.reset();
-    restart_agent();
-    history_.clear();
-    trial_->add_document({{DocumentKind::kGroupConfiguration, 3}, {'g'}});
-    send_document(2, text);
-    run_for(2h);
-    for (const upload::DocumentReport& report : trial_->list_reports()) {
-      EXPECT_THAT(report.state, testing::AnyOf("rejected", "rolled_back"));
-      EXPECT_EQ(report.applied_version, 0U);
+  for (const DocumentKind kind :
+       {DocumentKind::kGroupConfiguration, DocumentKind::kTruckConfiguration}) {
+    // Any text of the truck would override "isolating".
+    const std::string group_text = kind == DocumentKind::kGroupConfiguration ? "g" : "";
+    for (const auto& [text, state] :
+         {std::pair("invalid", "rejected"), std::pair("isolating", "rolled_back")}) {
+      SCOPED_TRACE(testing::Message() << text << ", kind=" << static_cast<int>(kind));
+      const auto match_report = [](DocumentKind report_kind, std::uint64_t version,
+                                   const char* report_state, std::uint64_t applied_version) {
+        return testing::FieldsAre(testing::FieldsAre(report_kind, version), report_state,
+                                  applied_version, testing::_);
+      };
+      trial_.reset();
+      restart_agent();
+      history_.clear();
+      trial_->add_document({{kind, 4}, {group_text.begin(), group_text.end()}});
+      send_document(2, text);
+      run_for(2h);
+      EXPECT_THAT(trial_->list_reports(),
+                  testing::UnorderedElementsAre(
+                      match_report(kind, 4, state, 0),
+                      match_report(DocumentKind::kFleetConfiguration, 2, state, 0)));
+      send_document(3, "good");
+      EXPECT_EQ(std::ranges::count(history_, RemoteSettings{.group_configuration = "g"}), 0);
+      EXPECT_EQ(applied_,
+                (RemoteSettings{.fleet_configuration = "good", .group_configuration = group_text}));
+      EXPECT_THAT(trial_->list_reports(),
+                  testing::UnorderedElementsAre(
+                      match_report(kind, 4, "applied", 4),
+                      match_report(DocumentKind::kFleetConfiguration, 3, "applied", 3)));
     }
-    send_document(3, "good");
-    EXPECT_EQ(applied_,
-              (RemoteSettings{.fleet_configuration = "good", .group_configuration = "g"}));
-    EXPECT_EQ(describe_fleet_report(), "3 applied, applied 3");
-    EXPECT_EQ(std::ranges::count(history_, RemoteSettings{.group_configuration = "g"}), 0);
   }
 }
 

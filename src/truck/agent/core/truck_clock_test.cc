@@ -32,9 +32,12 @@ TEST(TruckClockTest, CertificatesExpireByAPlausibleSystemTime) {
 }
 
 TEST(TruckClockTest, CertificatesExpireByACorrectedClockAfterAServerHasAgreedWithTheSlowOne) {
-  TruckClock clock = make_clock(0);
-  clock.set_server_time(kBootTime, kIssueTime, kIssueTime);
-  EXPECT_EQ(clock.get_certificate_time(kBootTime + 1h, kIssueTime + kYear), kIssueTime + kYear);
+  for (const bool is_agreed : {false, true}) {
+    TruckClock clock = make_clock(0);
+    clock.set_server_time(kBootTime, kIssueTime, kIssueTime + (is_agreed ? 0 : 1000));
+    EXPECT_EQ(clock.get_certificate_time(kBootTime + 1h, kIssueTime + kYear), kIssueTime + kYear)
+        << "is_agreed=" << is_agreed;
+  }
 }
 
 TEST(TruckClockTest, CertificatesExpireByTheClockOfATruckWhoseOwnHasExpired) {
