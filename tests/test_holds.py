@@ -63,7 +63,10 @@ def test_time_range_covers_a_recording_whose_start_is_unknown(testbed):
     files = write_files(testbed, {"before": 10, "inside": 20, "unknown-start": 30})
     for day, path in enumerate(files):
         os.utime(path, (1_700_000_000 + day * DAY_S,) * 2)
-    tier.send_files(list(files))
+    # A birth time counts as the start after 45 s of writing, and a date may be 60 s ahead.
+    [later_path] = write_files(testbed, {"known-later-start": 40})
+    os.utime(later_path, (later_path.stat().st_mtime + 50,) * 2)
+    tier.send_files([*files, later_path])
     add_hold(tier.servers[0], "range", "--since", 1_700_000_000 + DAY_S - 60,
              "--until", 1_700_000_000 + DAY_S + 60)
     subprocess.run([testbed.binary, "send", "-", "--name", "later-stream", "--network", "udp",
@@ -74,6 +77,18 @@ def test_time_range_covers_a_recording_whose_start_is_unknown(testbed):
     run_erase(tier.servers[0], "--truck", "truck-1", "--yes", expected_exit_code=1)
     assert list_names(tier.servers[0]) == held
     assert [name for _, name in held] == ["inside", "later-stream", "unknown-start"]
+
+
+def test_prefix_covers_the_names_that_start_with_a_dot_or_a_slash(testbed):
+    tier = IngestTier(testbed, "")
+    held_names = ["./video/a", "/video/b", "video/c"]
+    for name in [*held_names, "./audio/d"]:
+        subprocess.run([testbed.binary, "send", "-", "--name", name, "--network", "udp",
+                        "--server", tier.addresses[0], "--credentials",
+                        testbed.get_credentials("truck", "truck-1")], input=b"clip", check=True)
+    assert add_hold(tier.servers[0], "case", "--prefix", "video/")["version_count"] == 3
+    run_erase(tier.servers[0], "--truck", "truck-1", "--yes", expected_exit_code=1)
+    assert [name for _, name in list_names(tier.servers[0])] == held_names
 
 
 @pytest.mark.parametrize("is_cataloged", [False, True])

@@ -1,6 +1,8 @@
 #include "server/catalog/policy.h"
 
 #include <algorithm>
+#include <array>
+#include <filesystem>
 #include <set>
 
 #include "base/rotated_name.h"
@@ -12,6 +14,8 @@ namespace haul::catalog {
 namespace {
 
 constexpr std::size_t kTimeSize = sizeof(std::uint64_t);
+// Retention rules match the names with these prefixes as relative paths too.
+constexpr std::array kPathRoots{"./", "/"};
 
 struct StoredRule {
   std::string pattern;
@@ -27,12 +31,24 @@ struct StoredRules {
   HAUL_FIELDS(rules, operator_name, unix_seconds, matches_names)
 };
 
+bool has_path_root(std::string_view name) {
+  return std::ranges::any_of(kPathRoots,
+                             [name](const char* root) { return name.starts_with(root); });
+}
+
+bool has_name_prefix(const std::string& name, const std::string& prefix) {
+  return name.starts_with(prefix) || remove_rotation_time(name).value_or("").starts_with(prefix);
+}
+
 }  // namespace
 
 bool Hold::covers_version(const CatalogEntry& entry) const {
   if (entry.key.truck != truck) return false;
-  if (!entry.key.name.starts_with(name_prefix) &&
-      !remove_rotation_time(entry.key.name).value_or("").starts_with(name_prefix))
+  const std::string& name = entry.key.name;
+  if (!has_name_prefix(name, name_prefix) &&
+      !(has_path_root(name) &&
+        has_name_prefix(std::filesystem::path(name).lexically_normal().relative_path(),
+                        name_prefix)))
     return false;
   const std::int64_t end_ns = std::max(entry.modification_time_ns, entry.highest_end_ns);
   const bool has_end = end_ns != 0 && (entry.is_complete() || entry.is_removed);
@@ -41,10 +57,15 @@ bool Hold::covers_version(const CatalogEntry& entry) const {
 }
 
 // The time of a rotation precedes the last dot, or ends the name.
-std::string Hold::get_common_prefix() const {
+std::vector<std::string> Hold::list_name_prefixes() const {
   const std::size_t index = name_prefix.find_last_of("./");
-  return index != std::string::npos && name_prefix[index] == '.' ? name_prefix.substr(0, index + 1)
-                                                                 : name_prefix;
+  const bool may_be_rotated = index != std::string::npos && name_prefix[index] == '.';
+  std::vector prefixes{may_be_rotated ? name_prefix.substr(0, index + 1) : name_prefix};
+  if (has_path_root(name_prefix)) return prefixes;
+  for (const std::string_view root : kPathRoots) {
+    if (!root.starts_with(prefixes.front())) prefixes.emplace_back(root);
+  }
+  return prefixes;
 }
 
 Expected<> validate_case_id(const std::string& case_id) {

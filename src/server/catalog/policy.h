@@ -31,10 +31,11 @@ struct Hold {
   std::uint64_t reserved_revision = 0;  // Of its record; a read sets it.
 
   // A recording whose start or end is unknown extends without limit in that direction.
-  // A rotated part of `haul log` also matches by the name of its log.
+  // A rotated part of `haul log` also matches by the name of its log, and a name that starts with
+  // "./" or "/" by its relative path.
   [[nodiscard]] bool covers_version(const CatalogEntry& entry) const;
-  // The name of every version that it covers starts with this.
-  [[nodiscard]] std::string get_common_prefix() const;
+  // The name of every version that it covers starts with exactly one of these.
+  [[nodiscard]] std::vector<std::string> list_name_prefixes() const;
 
   HAUL_FIELDS(case_id, truck, name_prefix, since_ns, until_ns, operator_name, unix_seconds,
               reserved_revision)

@@ -60,9 +60,25 @@ TEST(HoldTest, PrefixCoversTheRotatedPartsOfALog) {
   for (const char* prefix : {"v1.2/", "v1.2/engine", "v1.2/engine.l", "v1.2/engine.log"}) {
     const Hold hold{"case", "truck", prefix};
     EXPECT_TRUE(hold.covers_version(part)) << prefix;
-    EXPECT_TRUE(part.key.name.starts_with(hold.get_common_prefix())) << prefix;
+    EXPECT_TRUE(part.key.name.starts_with(hold.list_name_prefixes().front())) << prefix;
   }
   EXPECT_FALSE((Hold{"case", "truck", "v1.2/engine.txt"}.covers_version(part)));
+}
+
+TEST(HoldTest, PrefixCoversTheRelativePathOfANameThatExactlyOneListingFinds) {
+  for (const std::string name : {".v/a.log", "./.v/a.log", "/.v/a.log", ".//.v/a.log",
+                                 "./.v/a.20270108T140200.123456Z.log"}) {
+    const CatalogEntry entry = make_saved_entry(0s, 0s, name);
+    for (const std::string& prefix :
+         std::vector<std::string>{"", ".", ".v", ".v/", ".v/a.log", name}) {
+      const Hold hold{"case", "truck", prefix};
+      EXPECT_TRUE(hold.covers_version(entry)) << name << " " << prefix;
+      const auto finds_name = [&](const std::string& listed) { return name.starts_with(listed); };
+      EXPECT_EQ(std::ranges::count_if(hold.list_name_prefixes(), finds_name), 1)
+          << name << " " << prefix;
+    }
+    EXPECT_FALSE((Hold{"case", "truck", "v/"}.covers_version(entry))) << name;
+  }
 }
 
 std::optional<std::size_t> find_stored_rule(const RetentionRules& rules, const std::string& name) {

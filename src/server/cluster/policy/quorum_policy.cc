@@ -129,17 +129,21 @@ class HoldAddition : public std::enable_shared_from_this<HoldAddition> {
   }
 
   // A deletion whose intent this list misses reads the hold afterwards.
-  void list_versions() {
+  void list_versions(std::size_t prefix_index = 0) {
+    const std::vector<std::string> prefixes = hold_.list_name_prefixes();
+    if (prefix_index == prefixes.size()) {
+      expiry_time_ = context_.now + kDecisionTimeout;
+      return await_decisions();
+    }
     visit_checked_pages(
-        context_, {.truck = hold_.truck, .name_prefix = hold_.get_common_prefix()}, {},
+        context_, {.truck = hold_.truck, .name_prefix = prefixes[prefix_index]}, {},
         [](const VersionKey&, const UploadState&) { return SyncGoal::kState; },
         [this](const VersionPage& page) {
           for (const ListedVersion& version : page.versions) count_version(version, false);
         },
-        [self = shared_from_this()](const Expected<>& result) {
+        [self = shared_from_this(), prefix_index](const Expected<>& result) {
           if (!result) return self->callback_(make_unexpected(result.error()));
-          self->expiry_time_ = self->context_.now + kDecisionTimeout;
-          self->await_decisions();
+          self->list_versions(prefix_index + 1);
         });
   }
 
