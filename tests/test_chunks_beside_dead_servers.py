@@ -1,12 +1,14 @@
 """All hosts reboot while uploads have chunks in the archive, and two servers stay down."""
 
+import pytest
+
 from harness import wait_until
 from harness.export_checks import write_files
 from harness.ingest_tier import read_status
 from harness.local_cluster import find_restart_evidence
 from test_archive import run_get
 from test_catalog import start_tier
-from test_expected_failures import check_promise, expect_failure, poll_condition
+from test_expected_failures import check_promise, poll_condition
 
 SERVER_COUNT = 7
 
@@ -28,7 +30,7 @@ def find_replicas(tier, truck):
     return wait_until(list_holders, f"three copies of the file of {truck}")
 
 
-@expect_failure()
+@pytest.mark.parametrize("has_trigger", [False, True])
 def test_chunks_of_an_unavailable_truck_stop_no_other_truck(testbed, has_trigger):
     """Without the trigger, the file is too small for chunks."""
     stub, tier = start_tier(testbed, SERVER_COUNT, settings="commit_through_archive = true")

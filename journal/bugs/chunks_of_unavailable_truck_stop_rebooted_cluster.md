@@ -7,4 +7,5 @@ are running: the server "has not read the export target since its start". It nee
 
 **Test.** `tests/test_chunks_beside_dead_servers.py`.
 
-**Open.**
+**Fix.** The state of a chain of chunks is restored like a numbered manifest. Without a quorum, the truck's replicas store it and other servers skip it.
+A rebuild from empty disks still needs every commit. No model was changed: the stored state is what a commit that reaches one replica leaves.

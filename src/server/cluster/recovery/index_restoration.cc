@@ -116,8 +116,10 @@ void IndexRestoration::merge_version(const catalog::Version& version,
                       context_.placement->get_replicas(version.key.truck).is_source(context_.self);
   const auto& manifest = version.state.manifest;
   const bool is_numbered = manifest && manifest->stream != catalog::kTimeKeyedStream;
+  // Every check lists all chunks, so no cursor passes them.
+  const bool is_chunk_chain = !manifest && !version.state.chunk_sets.empty();
   const bool may_stay_uncommitted =
-      context_.placement && (is_numbered || version.state.catalog_root) &&
+      context_.placement && (is_numbered || is_chunk_chain || version.state.catalog_root) &&
       !context_.recovery.is_rebuild_requested() && !metadata_.is_uninitialized();
   const auto commit_entry = [=, this] {
     commit_version(version, [=, this](const Expected<>& result) {
@@ -132,7 +134,7 @@ void IndexRestoration::merge_version(const catalog::Version& version,
           }));
     });
   };
-  if (is_full_restore || is_numbered) return commit_entry();
+  if (is_full_restore || is_numbered || is_chunk_chain) return commit_entry();
   if (!is_own) return callback(RestoreOutcome::kRestored);
   context_.store.find_record(
       version.key, context_.defer_callback([=](const Expected<storage::UploadRecord>& record) {

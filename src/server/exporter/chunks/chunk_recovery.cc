@@ -77,9 +77,11 @@ class ChunkRecovery final : public Operation<> {
           // A Seal or a later attempt that this disk still has may be of other bytes.
           const bool restores_bytes =
               chunk.ends_chain && !record->state.seal && record->state.latest_attempt <= attempt;
-          context_.coordinator.commit_state(
+          context_.coordinator.restore_state(
               header->key, make_chain_state(chunk.name, restores_bytes ? *header : ChunkHeader()),
-              callback);
+              [callback](const Expected<catalog::RestoreOutcome>& outcome) {
+                callback(get_outcome(outcome));
+              });
         }));
   }
 
