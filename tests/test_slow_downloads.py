@@ -4,10 +4,12 @@ import contextlib
 import socket
 import ssl
 
+import pytest
+
 from harness.export_checks import write_files
 from harness.ingest_tier import IngestTier
 from test_archive import run_get
-from test_expected_failures import MEBIBYTE, check_promise, expect_failure
+from test_expected_failures import MEBIBYTE, check_promise
 
 CLIENT_COUNT = 25
 
@@ -25,7 +27,7 @@ def start_download(testbed, server, name):
     return connection
 
 
-@expect_failure()
+@pytest.mark.parametrize("has_trigger", [False, True])
 def test_stalled_downloads_do_not_fail_the_download_of_a_small_file(testbed, has_trigger):
     """Without the trigger, the clients read their responses."""
     tier = IngestTier(testbed, '[limits]\nmemory = "256MiB"\n')

@@ -8,4 +8,8 @@ request gets no response meanwhile.
 
 **Test.** `tests/test_slow_downloads.py`.
 
-**Open.**
+**Fix.** Reads from disks have one group for each holder of a certificate, and files up to 256 KiB have groups of their own. The groups take turns.
+
+**Rejected.** Serving the first block of a download first: new downloads could starve running ones. A shorter hold: each slow client would read its block more often.
+
+**Open.** A larger download still waits behind the slow ones of the same holder or, if it is exported, behind all that read the archive.

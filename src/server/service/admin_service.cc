@@ -57,6 +57,14 @@ void log_removal(const HttpRequest& request, const catalog::RemoveQuery& query) 
                query.keep_exported ? ", keeping its exported objects" : "");
 }
 
+// A read that waits for the archive keeps its lease, so such reads must leave room for the others.
+// A slow client keeps each lease for a second, which must delay no other holder of a certificate,
+// and no small file.
+std::string select_memory_group(const HttpRequest& request, const catalog::CatalogEntry& entry) {
+  const std::string prefix = entry.committed_offset <= kMinBlockMemory ? "small files of " : "";
+  return prefix + (entry.export_key.empty() ? "disks for " + request.client->name : "archive");
+}
+
 }  // namespace
 
 AdminService::AdminService(catalog::Catalog& catalog, const FleetView& fleet,
@@ -225,20 +233,21 @@ Expected<> AdminService::get_content(const Exchange& exchange) {
       request->query, [this, exchange, request](Expected<catalog::CatalogEntry> entry) {
         if (!entry) return exchange.respond(admin::make_error_response(entry.error()));
         entry->is_seal_compared = request->is_seal_compared;
+        const std::string group = select_memory_group(exchange.request, *entry);
         respond_with_content(exchange.request, std::move(*entry),
-                             {std::bind_front(&AdminService::read_block, this),
+                             {std::bind_front(&AdminService::read_block, this, group),
                               std::bind_front(&ResponseMemory::has_waiting_request, &memory_)},
                              exchange.respond);
       });
   return {};
 }
 
-// A read that waits for the archive keeps its lease, so such reads must leave room for the others.
 // A block may begin before `offset`.
-void AdminService::read_block(const catalog::CatalogEntry& entry, std::uint64_t offset,
-                              std::function<bool()> is_needed, BlockCallback callback) {
+void AdminService::read_block(const std::string& group, const catalog::CatalogEntry& entry,
+                              std::uint64_t offset, std::function<bool()> is_needed,
+                              BlockCallback callback) {
   request_lease(
-      entry.export_key.empty() ? "disks" : "archive",
+      group,
       std::clamp<std::uint64_t>(entry.committed_offset, kMinBlockMemory, storage::kMaxReadSize),
       [this, entry, offset, is_needed = std::move(is_needed),
        callback = std::move(callback)](const ResponseLease& lease) {
