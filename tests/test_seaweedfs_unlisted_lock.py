@@ -3,16 +3,18 @@
 import os
 import time
 
+import pytest
+
 from harness.agents import save_through_agent
 from harness.erasure import run_erase
 from harness.export_checks import wait_for_eviction
 from harness.export_targets import SeaweedTarget
 from harness.ingest_tier import list_uploads
-from test_expected_failures import check_promise, expect_failure
+from test_expected_failures import check_promise
 from test_object_lock import LockedTier
 
 
-@expect_failure()
+@pytest.mark.parametrize("has_trigger", [False, True])
 def test_dry_run_reports_the_lock_of_an_unlisted_object(testbed, has_trigger):
     """X15: `erase --json` reports `locked`."""
     locked = LockedTier(testbed, SeaweedTarget(testbed))

@@ -1,12 +1,14 @@
 """The verification after an upgrade, and the objects of `remove --keep-exported`."""
 
+import pytest
+
 from harness.export_checks import export_files, make_config
 from harness.ingest_tier import IngestTier, list_uploads
 from harness.releases import get_previous_binary
-from test_expected_failures import check_promise, expect_failure
+from test_expected_failures import check_promise
 
 
-@expect_failure()
+@pytest.mark.parametrize("has_trigger", [False, True])
 def test_upgrade_verifies_after_the_owner_has_deleted_a_kept_object(testbed, s3, has_trigger):
     """X6, Y4: a kept object is its owner's, and the archive has not moved."""
     new_binary, testbed.binary = testbed.binary, get_previous_binary()

@@ -10,4 +10,6 @@ it as a failure instead of `locked`. The version stays readable.
 
 **Test.** `tests/test_seaweedfs_unlisted_lock.py`.
 
-Open.
+**Fix.** Below such a directory, an empty listing leads to queries for the locks of the current version.
+
+**Open.** The lock of an earlier version there shows only when its deletion fails.

@@ -11,4 +11,6 @@ cluster's location is unconfirmed too.
 
 **Test.** `tests/test_upgrade_with_deleted_kept_object.py`.
 
-Open.
+**Fix.** An upgrade imports its location as generation 1 of the register, and a move now takes at least 2. Only those generations require kept objects.
+
+**Cost.** A first move that 0.3.0 began is verified as that release did, without them.

@@ -8,6 +8,11 @@ writes the object again. With `--accept-loss` it exits with 1 and suggests `--ac
 
 **Cause.** `RecordVerification::handle_failed_check` only appends a defect.
 
-**Test.** None in the repository, since a case takes 135 s. Overwrite 100 bytes of `part.1` of a 2 MB object, and run the command.
+**Fix.** The verification records such an object as lost if a replica has a copy, which is then written again, or with `--accept-loss`.
+The advice to resume keeps that option.
 
-Open.
+**Test.** `ArchiveVerificationTest.ObjectThatStaysUnreadableIsWrittenAgainFromACopy` and `AcceptedLossIncludesAnObjectThatStaysUnreadable`.
+With MinIO a case takes 135 s: overwrite 100 bytes of `part.1` of a 2 MB object, and run the command.
+
+**Open.** Without either, no warning remains after the round. The command exits with 75 after a minute of failing reads, so it needs `--resume` twice.
+Sending the file again repairs nothing while `evict = false`.

@@ -70,7 +70,7 @@ Expected<> check_members(const Json& status) {
 }
 
 // Returns the response that has the result of the latest round.
-Expected<std::string> wait_for_round(Client& client) {
+Expected<std::string> wait_for_round(Client& client, bool accepts_loss) {
   Clock::time_point success_time = Clock::now();
   Clock::time_point progress_time = success_time + kProgressInterval;
   for (Duration interval = kMinPollInterval;; interval = std::min(2 * interval, kMaxPollInterval)) {
@@ -90,8 +90,8 @@ Expected<std::string> wait_for_round(Client& client) {
     if (result) {
       success_time = Clock::now();
     } else if (!result.error().is_temporary() || Clock::now() - success_time >= kFailureTimeout) {
-      return make_error(result.error().cause, "{}; `haul archive verify --resume` waits again",
-                        result.error().message);
+      return make_error(result.error().cause, "{}; `haul archive verify --resume{}` waits again",
+                        result.error().message, accepts_loss ? " --accept-loss" : "");
     }
     std::this_thread::sleep_for(interval);
   }
@@ -134,7 +134,7 @@ Expected<> run_verify(Client& client, const ArchiveArguments& arguments) {
     HAUL_TRY(send_change(client, admin::kArchiveVerificationPath,
                          {{"accept_loss", arguments.accepts_loss ? "true" : "false"}}));
   }
-  return Client::read_json(wait_for_round(client),
+  return Client::read_json(wait_for_round(client, arguments.accepts_loss),
                            [&](const Json& status) { return report_round(status, arguments); });
 }
 

@@ -1,5 +1,7 @@
 #include "server/catalog/archive_report.h"
 
+#include <algorithm>
+
 namespace haul::catalog {
 namespace {
 
@@ -37,7 +39,9 @@ Expected<ArchiveRegister> plan_move(const std::vector<MemberReport>& members) {
   HAUL_TRY(location);
   const ArchiveRegister current = merge_reported_registers(members);
   if (*location == current.location) return current;
-  return ArchiveRegister{.generation = current.generation + 1, .location = *location};
+  return ArchiveRegister{
+      .generation = std::max(current.generation, kImportedLocationGeneration) + 1,
+      .location = *location};
 }
 
 Expected<ArchiveRegister> plan_verification(const std::vector<MemberReport>& members,

@@ -11,6 +11,10 @@
 
 namespace haul::catalog {
 
+// The ArchiveRegister::generation of a location that an upgrade has imported. A move has a higher
+// one.
+inline constexpr std::uint64_t kImportedLocationGeneration = 1;
+
 // Of one member. Its log has all of them.
 inline constexpr std::size_t kMaxListedDefectCount = 1000;
 

@@ -4,6 +4,7 @@
 #include <vector>
 
 #include "base/sha256.h"
+#include "server/catalog/archive_report.h"
 
 namespace haul::exporter {
 namespace {
@@ -48,9 +49,10 @@ bool has_exports(const storage::Store& store) {
 void import_stored_location(const storage::Store& store, catalog::Coordinator& coordinator) {
   const Buffer stored = store.get_metadata(kStoredLocationKey);
   if (auto fields = decode<std::vector<std::string>>(stored); fields && !stored.empty()) {
-    coordinator.merge_archive_register({.generation = 1, .location = hash_fields(*fields)});
+    coordinator.merge_archive_register(
+        {.generation = catalog::kImportedLocationGeneration, .location = hash_fields(*fields)});
   } else if (has_exports(store) && coordinator.get_archive_register().location == 0) {
-    coordinator.merge_archive_register({.generation = 1});
+    coordinator.merge_archive_register({.generation = catalog::kImportedLocationGeneration});
   }
 }
 

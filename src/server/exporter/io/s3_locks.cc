@@ -116,6 +116,9 @@ class S3LockReader::Check final : public Operation<LockStatus> {
                                queries_.push_back({{resource, ""}, {"versionId", id}});
                              }
                            }
+                           // SeaweedFS lists nothing below a directory named "*.versions".
+                           if (queries_.empty() && key_.find(".versions/") != std::string::npos)
+                             queries_ = {{{"retention", ""}}, {{"legal-hold", ""}}};
                            send_next_query();
                          }));
   }

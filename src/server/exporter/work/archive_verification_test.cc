@@ -21,9 +21,10 @@ class ArchiveVerificationTest : public ExporterFixture {
         catalog::plan_move({{"server", exporter_->make_archive_report()}}).value());
   }
 
-  void start_round() {
+  void start_round(bool accepts_loss = false) {
     coordinator_->merge_archive_register(
-        catalog::plan_verification({{"server", exporter_->make_archive_report()}}, false).value());
+        catalog::plan_verification({{"server", exporter_->make_archive_report()}}, accepts_loss)
+            .value());
   }
 
   void export_files(std::size_t count) {
@@ -151,6 +152,33 @@ TEST_F(ArchiveVerificationTest, ObjectThatStaysUnreadableEndsTheRound) {
   run_for(5min);
   EXPECT_EQ(get_register().round.state, RoundState::kFailed);
   EXPECT_EQ(get_record(file).state.exports.at(0).status, storage::ObjectStatus::kVerified);
+}
+
+TEST_F(ArchiveVerificationTest, AcceptedLossIncludesAnObjectThatStaysUnreadable) {
+  const TestFile file = export_file(make_test_file("clip", 1000));
+  fail_requests(make_content_key(file));
+  start_round(/*accepts_loss=*/true);
+  run_for(5min);
+  EXPECT_EQ(get_register().round.state, RoundState::kFailed);
+  EXPECT_EQ(get_record(file).state.exports.at(0).status, storage::ObjectStatus::kLost);
+}
+
+TEST_F(ArchiveVerificationTest, ObjectThatStaysUnreadableIsWrittenAgainFromACopy) {
+  config_.evict = false;
+  restart_server();
+  const TestFile file = export_file(make_test_file("clip", 1000));
+  bool is_rewritten = false;
+  select_fault_ = [&](RequestKind kind, const std::string& key) {
+    if (key != make_content_key(file)) return RequestFault();
+    is_rewritten |= kind == RequestKind::kPut;
+    return kind == RequestKind::kGet && !is_rewritten ? make_fault(ErrorCause::kUnavailable)
+                                                      : RequestFault();
+  };
+  start_round();
+  run_for(10min);
+  select_fault_ = [](RequestKind, const std::string&) { return RequestFault(); };
+  EXPECT_TRUE(is_rewritten);
+  EXPECT_EQ(get_register().round.state, RoundState::kPassed);
 }
 
 TEST_F(ArchiveVerificationTest, FindsAlteredBytesUnderAnUnchangedTagAndAcceptsAColdObject) {

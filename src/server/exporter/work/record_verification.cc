@@ -69,7 +69,9 @@ class RecordVerification final : public Operation<VerificationResult> {
           objects_ = list_needed_objects(record_.state);
           result_.upload_count = objects_.empty() || is_counted ? 0 : 1;
           // Their owner may delete them at any time, except that a move must not lose them.
-          if (!context_.archive.is_location_confirmed())
+          if (!context_.archive.is_location_confirmed() &&
+              context_.coordinator.get_archive_register().generation >
+                  catalog::kImportedLocationGeneration)
             kept_objects_ = list_kept_objects(record_.state);
           check_next_kept_object();
         }));
@@ -117,8 +119,7 @@ class RecordVerification final : public Operation<VerificationResult> {
       return finish(make_unexpected(error));
     context_.target->head_object(
         kOwnerKey, bind_success_step([this, object, error] {
-          result_.defects.push_back({object.key, "it stays unreadable: " + error.message});
-          check_next_object();
+          find_copy(object, {ErrorCause::kDamaged, "it stays unreadable: " + error.message});
         }));
   }
 
@@ -155,8 +156,12 @@ class RecordVerification final : public Operation<VerificationResult> {
     if (is_lost && !object.is_partial &&
         (needs_object(committed, record_.copy) || (has_peer_copy && committed.is_complete())))
       return finish(rewrite_error);
-    // An unconfirmed location proves no loss, but only the record of one starts the peer's write.
-    if (!is_lost && has_peer_copy && error.cause == ErrorCause::kDamaged &&
+    // Neither an unconfirmed location nor a failing read proves a loss, but only the record of one
+    // starts the write from a copy.
+    const bool may_record_loss = has_peer_copy ||
+                                 (!object.is_partial && record_.copy.is_verified()) ||
+                                 context_.coordinator.get_archive_register().round.accepts_loss;
+    if (!is_lost && may_record_loss && error.cause == ErrorCause::kDamaged &&
         context_.archive.get_external_check() && context_.archive.is_writable()) {
       ExportRecord lost = *current;
       lost.status = storage::ObjectStatus::kLost;
