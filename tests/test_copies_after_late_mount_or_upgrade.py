@@ -11,13 +11,13 @@ from harness.mounts import mount_file_system
 from harness.namespaces import run_checked
 from harness.releases import get_previous_binary
 from test_copies_of_absent_logs import list_names, save_log, stop_agent, write_file
-from test_expected_failures import check_promise, expect_failure, poll_condition
+from test_expected_failures import check_promise, poll_condition
 
 FOLLOW_RULE = 'rule = [{pattern = "engine.log", follow = true, settle_time = "2s"}]\n'
 
 
 @pytest.mark.privileged
-@expect_failure()
+@pytest.mark.parametrize("has_trigger", [False, True])
 def test_copy_on_a_late_mounted_card_is_saved(testbed, has_trigger):
     """G4, G5, A20: the log and its ignored directory of copies are on the card."""
     agent = Agent(open_route(testbed), FOLLOW_RULE + 'spool.ignore = ["old/"]\n')
@@ -42,7 +42,7 @@ def test_copy_on_a_late_mounted_card_is_saved(testbed, has_trigger):
                   "the generation that was rotated during the stop is not saved")
 
 
-@expect_failure()
+@pytest.mark.parametrize("has_trigger", [False, True])
 def test_copy_of_a_finished_log_is_saved_after_an_upgrade(testbed, has_trigger):
     """G3, G5: release 0.3.0 leaves the capture of a log that has settled but is not saved."""
     new_binary, old_binary = testbed.binary, get_previous_binary("0.3.0")

@@ -8,7 +8,7 @@ import pytest
 from harness import open_route
 from harness.agents import Agent
 from harness.fault_cluster import FAKETIME_LIBRARY
-from test_expected_failures import check_promise, expect_failure, poll_condition
+from test_expected_failures import check_promise, poll_condition
 
 
 def start_agent(testbed, pattern):
@@ -40,7 +40,7 @@ def stop_agent(agent):
     assert agent.process.wait() == 0
 
 
-@expect_failure()
+@pytest.mark.parametrize("has_trigger", [False, True])
 def test_absent_log_takes_no_copy_of_another_log(testbed, has_trigger):
     """G4, P10: two logs have one base name, and the rotated one is saved and deleted too."""
     agent = start_agent(testbed, "frames.log")
@@ -60,7 +60,7 @@ def test_absent_log_takes_no_copy_of_another_log(testbed, has_trigger):
     check_promise(names == ["can0/frames.log"], f"the lines of can0 are saved as {names}")
 
 
-@expect_failure()
+@pytest.mark.parametrize("has_trigger", [False, True])
 def test_absent_log_takes_no_file_of_another_type(testbed, has_trigger):
     """G4: a video outside the spool is no copy of a log without an extension."""
     name = "camera" if has_trigger else "camera.log"
@@ -73,7 +73,7 @@ def test_absent_log_takes_no_file_of_another_type(testbed, has_trigger):
 
 
 @pytest.mark.skipif(FAKETIME_LIBRARY is None, reason="needs libfaketime")
-@expect_failure()
+@pytest.mark.parametrize("has_trigger", [False, True])
 def test_copy_is_saved_after_a_start_with_a_clock_ahead(testbed, has_trigger):
     """G4, G5, A23: the clock is correct again before the generation is written."""
     agent = start_agent(testbed, "engine.log")

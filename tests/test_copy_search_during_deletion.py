@@ -7,7 +7,7 @@ import pytest
 from harness import open_route
 from harness.agents import Agent
 from test_copies_of_absent_logs import list_names, write_file
-from test_expected_failures import check_promise, expect_failure, poll_condition
+from test_expected_failures import check_promise, poll_condition
 
 SLOW_DELETION = ["strace", "-D", "-f", "-qq", "-o", "/dev/null", "--seccomp-bpf", "-e",
                  "trace=unlinkat", "-e", "inject=unlinkat:delay_enter=5000000"]
@@ -15,7 +15,7 @@ SLOW_DELETION = ["strace", "-D", "-f", "-qq", "-o", "/dev/null", "--seccomp-bpf"
 
 @pytest.mark.privileged
 @pytest.mark.skipif(shutil.which("strace") is None, reason="needs strace")
-@expect_failure()
+@pytest.mark.parametrize("has_trigger", [False, True])
 def test_copy_is_saved_while_the_previous_log_is_deleted(testbed, has_trigger):
     """G4, G5: the disk takes 5 s to delete the saved log, which is in quarantine meanwhile."""
     agent = Agent(open_route(testbed),

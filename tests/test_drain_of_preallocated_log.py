@@ -2,9 +2,11 @@
 
 import os
 
+import pytest
+
 from harness import open_route
 from harness.agents import Agent
-from test_expected_failures import check_promise, expect_failure
+from test_expected_failures import check_promise
 
 
 def run_drain(agent):
@@ -13,7 +15,7 @@ def run_drain(agent):
                                         "--timeout=30s")
 
 
-@expect_failure()
+@pytest.mark.parametrize("has_trigger", [False, True])
 def test_preallocated_log_uploads_after_a_restart_and_a_drain(testbed, has_trigger):
     """A6: the agent restarts, and a drain precedes the log's next line."""
     agent = Agent(open_route(testbed), 'rule = [{pattern = "engine.log", follow = true}]\n')

@@ -2,11 +2,13 @@
 
 import shutil
 
+import pytest
+
 from test_copies_of_absent_logs import list_names, save_log, start_agent, stop_agent, write_file
-from test_expected_failures import check_promise, expect_failure, poll_condition
+from test_expected_failures import check_promise, poll_condition
 
 
-@expect_failure()
+@pytest.mark.parametrize("has_trigger", [False, True])
 def test_copy_is_saved_after_a_stop_before_its_search(testbed, has_trigger):
     """G4, G5: searches are a second apart, and the stop follows the previous one at once."""
     agent = start_agent(testbed, "engine.log")

@@ -9,4 +9,8 @@ false gap record, even with an exact `olddir` in `/etc/logrotate.d`. Release 0.3
 
 **Test:** `test_absent_log_takes_no_copy_of_another_log`.
 
-**Open.**
+**Fix.** The names of all coverages compete in `search_copies()`.
+
+**Rejected.** Adding them to `list_log_names()`: a name from a past directory would then tie with a live log, whose captured bytes identify its copy.
+
+**Cost.** A copy that fits two logs that the agent has ever followed equally well stays on the truck.

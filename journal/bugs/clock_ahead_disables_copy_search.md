@@ -8,4 +8,8 @@
 
 **Test:** `test_copy_is_saved_after_a_start_with_a_clock_ahead`.
 
-**Open.**
+**Fix.** A search covers the copies up to the latest one that it has seen, and reads no clock.
+
+**Rejected.** Lowering a coverage that is ahead of the clock: every start with an unset clock would save all old copies again.
+
+**Open.** A generation that is written, or ends with a search of its own, while the clock is ahead still covers the copies up to that date.

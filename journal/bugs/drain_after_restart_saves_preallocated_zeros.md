@@ -9,4 +9,7 @@ with 75, and `get --partial` has zeros where the log has lines. Release 0.3.0 do
 
 **Test:** `test_preallocated_log_uploads_after_a_restart_and_a_drain`.
 
-**Open.**
+**Fix.** `CaptureHeader::fills_zeros`, an optional field, keeps that evidence across restarts. It costs one more sync of the header.
+
+**Open.** A drain still saves up to 1 MiB of zeros of a preallocated log whose writer this release has never seen filling them, as just after an upgrade.
+No byte tells them from [appended zeros](drain_omits_final_zeros.md).

@@ -9,4 +9,4 @@ gap record. A kill just as a log settles seems to have the same effect.
 
 **Test:** `test_copy_of_a_finished_log_is_saved_after_an_upgrade`.
 
-**Open.**
+**Fix.** An empty log raises the coverage at most to the time of a complete generation that has lost its source.

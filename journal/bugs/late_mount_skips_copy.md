@@ -8,4 +8,6 @@
 
 **Test:** `test_copy_on_a_late_mounted_card_is_saved`.
 
-**Open.**
+**Fix.** A search covers only [the copies that it has seen](clock_ahead_disables_copy_search.md), and a change of the volumes repeats it.
+
+**Open.** By reading, a log that is written below the mount point meanwhile still raises the coverage.

@@ -8,4 +8,6 @@
 
 **Test:** `test_absent_log_takes_no_file_of_another_type`.
 
-**Open.**
+**Fix.** A whole name also excludes another file type, by the test that applies inside the spool.
+
+**Open.** `camera_0043`, without an extension, still counts as a copy of `camera`. The search of an empty generation does not require the whole name.

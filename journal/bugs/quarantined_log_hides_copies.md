@@ -8,4 +8,5 @@
 
 **Test:** `test_copy_is_saved_while_the_previous_log_is_deleted`.
 
-**Open.**
+**Fix.** A file in quarantine competes for no copy. That alone did not pass the test: the rename into the quarantine also counted as a rotation
+that the new log follows without a gap. The successor of a complete generation now starts a search.

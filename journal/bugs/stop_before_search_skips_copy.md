@@ -9,4 +9,9 @@ during that stop, the first copy is never saved, and has no gap record.
 
 **Test:** `test_copy_is_saved_after_a_stop_before_its_search`.
 
-**Open.**
+**Fix.** The end of a generation leaves the coverage unchanged while a search for earlier copies is pending. That search omits the range of times
+that the generation has examined.
+
+**Rejected.** Leaving it unchanged for every pending search, without the range: the copy of a saved generation was saved again.
+
+**Cost.** The range is only in memory, so a stop between the two searches can save that copy twice.

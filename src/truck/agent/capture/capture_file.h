@@ -54,6 +54,7 @@ struct CaptureHeader {
   // The unread copies up to this modification time already have generations.
   std::int64_t covered_copy_time_ns = 0;
   std::uint64_t volume_id = 0;  // Of the source; 0 if unknown.
+  bool fills_zeros = false;     // A write has continued the log without changing its size.
 
   // The name that selects its rule.
   [[nodiscard]] std::string get_log_name() const;
@@ -64,7 +65,7 @@ struct CaptureHeader {
               uncaptured_state, written_back_size, is_updated, is_source_short, is_complete,
               has_ended, gap_cause, is_gap_saved, has_unknown_order, lost_size, follows_overwrite,
               has_overwritten_bytes, has_outside_copy, patch_count, overwritten_id,
-              covered_copy_time_ns, volume_id)
+              covered_copy_time_ns, volume_id, fills_zeros)
   bool operator==(const CaptureHeader&) const = default;
 };
 

@@ -1,6 +1,8 @@
 // The part of CaptureTable that searches for the rotated copies of a log that was absent or empty,
 // which no generation's own search finds. See journal/copies-outside-the-spool.md.
 #include <algorithm>
+#include <functional>
+#include <map>
 #include <ranges>
 
 #include "truck/agent/capture/capture_table.h"
@@ -16,18 +18,41 @@ constexpr std::size_t kMaxTakenCopyCount = 1024;
 struct CopySearchTask {
   CaptureHeader header;  // Of an empty generation that has the covered time.
   std::vector<std::shared_ptr<SpoolFile>> known_files;
+  std::vector<SearchedRange> searched_ranges;
 };
 
-std::vector<GenerationState> find_unread_generations(const CaptureSettings& settings,
-                                                     const CopyScope& scope,
-                                                     const std::vector<CopySearchTask>& tasks) {
+bool is_in_range(const OutsideCopy& copy, const SearchedRange& range) {
+  if (copy.modification_time_ns == range.start_time_ns)
+    return copy.file->read_stat().value_or(FileStat{}).size == range.size;
+  return copy.modification_time_ns > range.start_time_ns &&
+         copy.modification_time_ns <= range.end_time_ns;
+}
+
+struct CopySearchResult {
   std::vector<GenerationState> generations;
+  // By log name, the modification time of the latest copy. The time of the search would also cover
+  // the copies on an absent volume and, if the clock is ahead, future ones.
+  std::map<std::string, std::int64_t> latest_times_ns;
+};
+
+CopySearchResult find_unread_generations(const CaptureSettings& settings, const CopyScope& scope,
+                                         const std::vector<CopySearchTask>& tasks) {
+  CopySearchResult result;
   for (const CopySearchTask& task : tasks) {
+    std::int64_t& latest_time_ns = result.latest_times_ns[task.header.name];
+    CaptureSettings task_settings = settings;
+    task_settings.find_copies = [&](const CopyQuery& query, const CopyVisitor& visitor) {
+      settings.find_copies(query, [&](const OutsideCopy& copy) {
+        latest_time_ns = std::max(latest_time_ns, copy.modification_time_ns);
+        return std::ranges::none_of(task.searched_ranges, std::bind_front(is_in_range, copy)) &&
+               visitor(copy);
+      });
+    };
     LogReader reader({task.header}, std::make_shared<GenerationFile>());
-    reader.add_unknown_copies(settings, scope, task.known_files);
-    std::ranges::move(reader.take_unread_generations(), std::back_inserter(generations));
+    reader.add_unknown_copies(task_settings, scope, task.known_files);
+    std::ranges::move(reader.take_unread_generations(), std::back_inserter(result.generations));
   }
-  return generations;
+  return result;
 }
 
 }  // namespace
@@ -113,7 +138,9 @@ void CaptureTable::update_copy_coverage(Generation& generation) {
           other.get_header().number < header.number)
         predecessor = &other;
     }
+    // The rename of a complete generation may be that into the quarantine, which starts no log.
     const bool follows_rename = !had_bytes && predecessor != nullptr && predecessor->state.source &&
+                                !predecessor->get_header().is_complete &&
                                 predecessor->rename_count == 1;
     if (was_missing_copies && follows_rename && !unsearched_names_.contains(header.name))
       return cover_copies(header.name, 0, /*may_miss_copies=*/false);
@@ -123,8 +150,17 @@ void CaptureTable::update_copy_coverage(Generation& generation) {
   const bool is_explained = generation.rename_count == 1 && generation.state.source;
   if (has_successor(generation) && (!had_bytes || is_explained) && has_bytes_at_name(header.name))
     return;
-  if (!was_missing_copies)
-    cover_copies(header.name, header.stat.modification_time_ns, /*may_miss_copies=*/true);
+  if (!was_missing_copies) {
+    // A complete generation ends without a search, although its log may have had further bytes.
+    std::int64_t time_ns = header.stat.modification_time_ns;
+    for (const Generation& other : generations_) {
+      const CaptureHeader& other_header = other.get_header();
+      if (other.reader && other_header.name == header.name && other.awaits_source() &&
+          !other_header.may_lack_bytes())
+        time_ns = std::min(time_ns, other_header.stat.modification_time_ns);
+    }
+    cover_copies(header.name, time_ns, /*may_miss_copies=*/true);
+  }
   const bool needs_search =
       generation.is_rotated()
           ? !is_explained && !(generation.state.is_deleted && header.is_complete)
@@ -145,6 +181,13 @@ void CaptureTable::handle_generation_end(Generation& generation,
     if (!get_copy_coverage(header.name).may_miss_copies)
       cover_copies(header.name, header.stat.modification_time_ns, /*may_miss_copies=*/true);
     return request_copy_search(header.name);
+  }
+  // The generation's search has omitted the copies that precede it, which the pending one needs.
+  if (unsearched_names_.contains(header.name) &&
+      get_copy_coverage(header.name).covered_time_ns < header.stat.modification_time_ns) {
+    searched_ranges_[header.name].push_back({header.stat.modification_time_ns, *search_time_ns,
+                                             header.start_offset + header.stat.size});
+    return;
   }
   cover_copies(header.name, *search_time_ns, !has_bytes_at_name(header.name));
 }
@@ -182,6 +225,7 @@ void CaptureTable::search_copies() {
   std::vector<CopySearchTask> tasks;
   for (const std::string& name : list_searchable_names()) {
     unsearched_names_.erase(name);
+    auto searched_ranges = searched_ranges_.extract(name);
     const CopyCoverage coverage = get_copy_coverage(name);
     if (!coverage.may_miss_copies || !context_.config.spool.rules.find_rule(name).follows) continue;
     searching_names_.insert(name);
@@ -190,6 +234,7 @@ void CaptureTable::search_copies() {
                         .number = next_number_++,
                         .name = name,
                         .stat = {.modification_time_ns = coverage.covered_time_ns}}});
+    if (searched_ranges) task.searched_ranges = std::move(searched_ranges.mapped());
     for (const Generation& generation : generations_) {
       if (generation.reader && generation.file && generation.get_header().name == name)
         task.known_files.push_back(generation.state.source ? generation.state.source
@@ -198,19 +243,22 @@ void CaptureTable::search_copies() {
   }
   if (tasks.empty()) return;
   is_searching_ = true;
-  jobs_.submit_job([settings = make_settings(),
-                    scope = CopyScope{.log_names = list_log_names(), .taken_copies = taken_copies_},
+  // No captured byte identifies these copies, so the logs without a generation compete for them
+  // too.
+  CopyScope scope{.log_names = list_log_names(), .taken_copies = taken_copies_};
+  for (const auto& [name, coverage] : context_.store.get_state().copy_coverages)
+    scope.log_names.insert(name);
+  jobs_.submit_job([settings = make_settings(), scope = std::move(scope),
                     tasks] { return find_unread_generations(settings, scope, tasks); },
-                   [this, tasks, time_ns = environment_.read_system_time().count()](
-                       std::vector<GenerationState> generations) {
+                   [this, tasks](CopySearchResult result) {
                      is_searching_ = false;
                      next_search_time_ = context_.now + kSearchInterval;
-                     for (GenerationState& state : generations)
+                     for (GenerationState& state : result.generations)
                        add_stored_generation(std::move(state));
                      for (const CopySearchTask& task : tasks) {
                        const std::string& name = task.header.name;
                        searching_names_.erase(name);
-                       cover_copies(name, time_ns,
+                       cover_copies(name, result.latest_times_ns[name],
                                     unsearched_names_.contains(name) || !has_bytes_at_name(name));
                      }
                      schedule_update();

@@ -244,6 +244,10 @@ void CaptureTable::handle_scan_end() {
   last_scan_end_time_ = context_.now;
   first_scan_end_time_ = std::min(first_scan_end_time_, context_.now);
   next_match_time_ = {};
+  const std::uint64_t change_count = context_.volumes.get_change_count();
+  if (std::exchange(volume_change_count_, change_count) != change_count &&
+      context_.config.find_copies)
+    request_copy_searches();
   schedule_update();
 }
 

@@ -3,12 +3,21 @@
 #pragma once
 
 #include <list>
+#include <map>
+#include <vector>
 
 #include "truck/agent/capture/capture_journal.h"
 #include "truck/agent/capture/source_matcher.h"
 #include "truck/agent/spool/spool_context.h"
 
 namespace haul::agent {
+
+// The modification times of the copies that the search of an ended generation has examined.
+struct SearchedRange {
+  std::int64_t start_time_ns = 0;  // That of the generation.
+  std::int64_t end_time_ns = 0;
+  std::uint64_t size = 0;  // Tells the generation's own copy from others with its time.
+};
 
 class CaptureObserver {
  public:
@@ -153,6 +162,7 @@ class CaptureTable final : public Task {
   std::list<RetainedLog> retained_logs_;
   std::map<std::string, FileStat> retained_stats_;  // By path. Also of the logs without a watch.
   std::set<std::string> unsearched_names_;
+  std::map<std::string, std::vector<SearchedRange>> searched_ranges_;  // Of those names.
   std::set<std::string> searching_names_;
   TakenCopies taken_copies_ = std::make_shared<std::set<TakenCopy>>();
   StateStore::SyncRequest coverage_sync_;
@@ -160,6 +170,7 @@ class CaptureTable final : public Task {
   std::vector<std::string> erased_paths_;  // Of empty captures that could not be unlinked.
   std::uint64_t next_number_ = 1;
   std::uint64_t volume_id_ = 0;
+  std::uint64_t volume_change_count_ = 0;  // At the end of the last scan.
   std::uint64_t device_ = 0;
   std::optional<Error> load_error_;
   std::optional<Error> skip_error_;

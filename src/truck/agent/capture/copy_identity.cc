@@ -1,5 +1,7 @@
 #include "truck/agent/capture/copy_identity.h"
 
+#include <absl/strings/ascii.h>
+
 #include <algorithm>
 #include <filesystem>
 #include <limits>
@@ -36,6 +38,13 @@ bool has_highest_rank(const std::string& copy_path, const std::string& log_path,
 }
 
 }  // namespace
+
+bool has_other_file_type(const fs::path& path, const fs::path& log_name) {
+  const std::string extension = path.extension();
+  return extension.size() > 1 && absl::ascii_isalpha(extension[1]) &&
+         (!log_name.has_extension() ||
+          path.filename().native().find(log_name.extension().native()) == std::string::npos);
+}
 
 bool has_unique_name(const std::string& copy_path, const std::string& log_path,
                      const std::set<std::string>& log_paths) {

@@ -2,10 +2,14 @@
 // may have a common header. See journal/copies-outside-the-spool.md.
 #pragma once
 
+#include <filesystem>
 #include <set>
 #include <string>
 
 namespace haul::agent {
+
+// True for "front_1.jpg" and the log "front.log", but not for "front.log.1.bak" or "front.1".
+bool has_other_file_type(const std::filesystem::path& path, const std::filesystem::path& log_name);
 
 // Whether the base name of `copy_path` fits `log_path` better than each other one of `log_paths`.
 bool has_unique_name(const std::string& copy_path, const std::string& log_path,

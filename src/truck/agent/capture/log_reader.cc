@@ -176,7 +176,7 @@ Expected<> LogReader::update_content(const CaptureSettings& settings, const Read
   }
   const auto size = find_written_size(stat.size - header_.start_offset, request.is_poll);
   HAUL_TRY(size);
-  fills_zeros_ |= is_modified && stat.size == old_source_size && *size > header_.stat.size;
+  header_.fills_zeros |= is_modified && stat.size == old_source_size && *size > header_.stat.size;
   const std::uint64_t old_size = header_.captured_size;
   state_.suspects_update = header_.is_updated || (is_modified && *size == header_.stat.size) ||
                            (state_.suspects_update && state_.unscanned_size > 0);
@@ -244,7 +244,7 @@ Expected<std::uint64_t> LogReader::adapt_to_space(const CaptureSettings& setting
 Expected<std::uint64_t> LogReader::find_written_size(std::uint64_t source_size, bool searches_far) {
   std::uint64_t size = header_.stat.size;
   Buffer bytes(kSampleSize);
-  if ((!is_preallocated_ || !fills_zeros_) && source_size >= size + kSampleSize) {
+  if ((!is_preallocated_ || !header_.fills_zeros) && source_size >= size + kSampleSize) {
     HAUL_TRY(source_.read_bytes(source_size - kSampleSize, bytes));
     is_preallocated_ = is_zero(bytes);
   }
@@ -254,7 +254,7 @@ Expected<std::uint64_t> LogReader::find_written_size(std::uint64_t source_size, 
     const std::uint64_t last_offset = source_size - std::min(source_size, kMaxWrittenZeroCount);
     const bool is_sparse = has_hole(std::max({size, nonzero_end_, last_offset}), source_size);
     HAUL_TRY(search_zeros(size, source_size, kWholeSource));
-    if (!fills_zeros_ && !is_sparse && std::max(size, nonzero_end_) >= last_offset) {
+    if (!header_.fills_zeros && !is_sparse && std::max(size, nonzero_end_) >= last_offset) {
       is_preallocated_ = false;
       return nonzero_end_ = source_size;
     }

@@ -211,10 +211,9 @@ class LogReader {
   // A writer with a mapping may change a page again, which leaves the modification time.
   bool may_have_dirty_pages_ = true;
   bool is_preallocated_ = false;
-  bool fills_zeros_ = false;         // A write has continued the log without changing its size.
-  std::uint64_t nonzero_end_ = 0;    // Of the last nonzero byte that a search has found.
-  std::uint64_t search_offset_ = 0;  // Where the next poll searches the preallocated zeros.
-  std::uint64_t scan_offset_ = 0;    // Where scan_for_updates() continues; it wraps around.
+  std::uint64_t nonzero_end_ = 0;            // Of the last nonzero byte that a search has found.
+  std::uint64_t search_offset_ = 0;          // Where the next poll searches the preallocated zeros.
+  std::uint64_t scan_offset_ = 0;            // Where scan_for_updates() continues; it wraps around.
   std::optional<std::uint64_t> reread_end_;  // Empty until the reread has found the written size.
   bool has_space_ = true;                    // On the disk, at the last read.
   unsigned remaining_backoff_count_ = 0;     // Of polls after a failed write.

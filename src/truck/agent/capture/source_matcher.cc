@@ -1,7 +1,5 @@
 #include "truck/agent/capture/source_matcher.h"
 
-#include <absl/strings/ascii.h>
-
 #include <algorithm>
 #include <deque>
 #include <filesystem>
@@ -16,14 +14,6 @@ namespace {
 
 constexpr std::uint64_t kComparedSize = 4 * kKibibyte;
 constexpr std::size_t kMaxSearchedEntryCount = 100'000;
-
-// True for "front_1.jpg" and the log "front.log", but not for "front.log.1.bak" or "front.1".
-bool has_other_file_type(const std::filesystem::path& path, const std::filesystem::path& log_name) {
-  const std::string extension = path.extension();
-  return extension.size() > 1 && absl::ascii_isalpha(extension[1]) &&
-         (!log_name.has_extension() ||
-          path.filename().native().find(log_name.extension().native()) == std::string::npos);
-}
 
 // Its directory gives the file a rule that the log does not have.
 bool has_own_rule(const SourceCandidate& candidate, const std::string& log_name) {

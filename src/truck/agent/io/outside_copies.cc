@@ -20,6 +20,7 @@
 #include "truck/agent/capture/copy_identity.h"
 #include "truck/agent/io/decompression.h"
 #include "truck/agent/state/instance_table.h"
+#include "truck/agent/state/quarantine.h"
 #include "truck/source/posix_file.h"
 
 namespace haul::agent {
@@ -145,6 +146,13 @@ bool has_name_or_extension(fs::path path, const fs::path& log_name) {
          path.extension() == log_name.extension();
 }
 
+// For a log without an extension, "camera_0043.mp4" also starts with the name "camera".
+bool has_whole_name(fs::path path, const fs::path& log_name) {
+  if (has_compressed_extension(path)) path.replace_extension();
+  return path.filename().native().starts_with(log_name.filename().native()) &&
+         !has_other_file_type(path, log_name);
+}
+
 // By modification time, with OutsideCopy::is_configured.
 std::map<std::pair<std::int64_t, fs::path>, bool> list_copies(const CopySearch& copy_search,
                                                               const CopyQuery& query) {
@@ -180,7 +188,9 @@ std::map<std::pair<std::int64_t, fs::path>, bool> list_copies(const CopySearch& 
   // Any file may be the log of another program, unless the agent has moved it there.
   const std::string saved_directory = resolve_path(search.saved_directory) / "";
   for (const std::string& path : **listing) {
-    if (saved_directory.empty() || !path.starts_with(saved_directory)) logs.insert(path);
+    if ((saved_directory.empty() || !path.starts_with(saved_directory)) &&
+        path.find(kQuarantineName) == std::string::npos)
+      logs.insert(path);
   }
   const auto is_configured = [&](const fs::path& path) {
     const auto entry = rotated_logs.find(path.parent_path());
@@ -194,8 +204,8 @@ std::map<std::pair<std::int64_t, fs::path>, bool> list_copies(const CopySearch& 
   };
   std::map<std::pair<std::int64_t, fs::path>, bool> copies;
   for (const auto& [time_ns, path] : dated_paths) {
-    const bool has_whole_name = path.filename().native().starts_with(log.filename().native());
-    if ((!query.needs_whole_name || has_whole_name || is_configured(path)) && is_copy(path))
+    if ((!query.needs_whole_name || has_whole_name(path, log) || is_configured(path)) &&
+        is_copy(path))
       copies[{time_ns, path}] = is_configured(path);
   }
   return copies;
