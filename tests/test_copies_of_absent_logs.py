@@ -8,7 +8,7 @@ import pytest
 from harness import open_route
 from harness.agents import Agent
 from harness.fault_cluster import FAKETIME_LIBRARY
-from test_expected_failures import check_promise, poll_condition
+from test_expected_failures import check_promise, expect_failure, poll_condition
 
 
 def start_agent(testbed, pattern):
@@ -94,3 +94,15 @@ def test_copy_is_saved_after_a_start_with_a_clock_ahead(testbed, has_trigger):
     save_log(agent, "engine.log", b"third\n")
     check_promise(poll_condition(lambda: list_names(agent, b"missed\n"), 5 if has_trigger else 30),
                   "the generation that was rotated during the stop is not saved")
+
+
+@expect_failure()
+def test_absent_log_takes_no_unrelated_file_without_an_extension(testbed, has_trigger):
+    """G4: neither the log nor the file outside the spool has an extension."""
+    name = "camera" if has_trigger else "camera.log"
+    agent = start_agent(testbed, name)
+    save_log(agent, name, b"first\n")
+    write_file(agent.spool.parent / "private" / "camera_0043", b"video")
+    save_log(agent, name, b"second\n")
+    names = poll_condition(lambda: list_names(agent, b"video"), 30 if has_trigger else 3)
+    check_promise(not names, f"a video from outside the spool is saved as {names}")

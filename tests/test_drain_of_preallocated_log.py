@@ -6,7 +6,7 @@ import pytest
 
 from harness import open_route
 from harness.agents import Agent
-from test_expected_failures import check_promise
+from test_expected_failures import check_promise, expect_failure
 
 
 def run_drain(agent):
@@ -37,3 +37,16 @@ def test_preallocated_log_uploads_after_a_restart_and_a_drain(testbed, has_trigg
     check_promise(result.returncode == 0 and content == "first\nsecond\nthird\n",
                   f"drain exits with {result.returncode} and {result.stdout!r}; the server has "
                   f"{len(content)} bytes that start with {content[:24]!r}")
+
+
+@expect_failure()
+def test_drain_saves_no_zeros_of_an_idle_preallocated_log(testbed, has_trigger):
+    """A6: the agent has seen no write. Without the trigger, the zeros exceed 1 MiB."""
+    agent = Agent(open_route(testbed), 'rule = [{pattern = "engine.log", follow = true}]\n')
+    with (agent.spool / "engine.log").open("wb", buffering=0) as log:
+        log.write(b"first\n".ljust(512 << 10 if has_trigger else 2 << 20, b"\0"))
+        agent.start()
+        agent.wait_for_capture(b"first\n")
+        assert run_drain(agent).returncode == 0
+        content = agent.fetch_text("engine.log", "--partial")
+    check_promise(content == "first\n", f"the server has {len(content)} bytes, expected 6")

@@ -12,4 +12,4 @@ with 75, and `get --partial` has zeros where the log has lines. Release 0.3.0 do
 **Fix.** `CaptureHeader::fills_zeros`, an optional field, keeps that evidence across restarts. It costs one more sync of the header.
 
 **Open.** A drain still saves up to 1 MiB of zeros of a preallocated log whose writer this release has never seen filling them, as just after an upgrade.
-No byte tells them from [appended zeros](drain_omits_final_zeros.md).
+No byte tells them from [appended zeros](drain_omits_final_zeros.md). `test_drain_saves_no_zeros_of_an_idle_preallocated_log` shows it.

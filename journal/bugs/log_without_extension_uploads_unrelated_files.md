@@ -10,4 +10,4 @@
 
 **Fix.** A whole name also excludes another file type, by the test that applies inside the spool.
 
-**Open.** `camera_0043`, without an extension, still counts as a copy of `camera`. The search of an empty generation does not require the whole name.
+**Open.** `camera_0043`, without an extension, still counts as a copy of `camera` (`test_absent_log_takes_no_unrelated_file_without_an_extension`). The search of an empty generation does not require the whole name.
