@@ -91,7 +91,7 @@ def test_only_a_second_termination_signal_ends_it_before_its_input(testbed, spoo
     time.sleep(7)
     writer.popen.stdin.write(b"last\n")
     wait_until(lambda: read_generations(spool) == ["first\nlast\n"], "the last line")
-    writer.send_signal(signal.SIGINT)
+    writer.send_signal(signal.SIGTERM)
     assert writer.wait() == 1 and "before its input" in writer.read_stderr()
 
 

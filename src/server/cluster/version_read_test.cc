@@ -149,6 +149,7 @@ TEST_F(VersionReadTest, ARemovalOfFewVersionsSkipsTheOthers) {
   const std::vector removed{save_file(make_test_file("a", 10)), files_[100],
                             save_file(make_test_file("z", 10))};
   std::vector<catalog::RemoveQuery> queries;
+  queries.reserve(removed.size());
   for (const TestFile& file : removed)
     queries.push_back({{.truck = "truck", .name = file.key.name, .upload_id = file.key.upload_id}});
   for (std::size_t index = 0; index < 4 * kVersionCount; ++index)

@@ -106,8 +106,8 @@ class SharedPartsTest : public ExporterFixture {
   MultipartUpload interrupt_completion(const TestFile& file) {
     const std::string key = make_content_key(file);
     const Buffer content(file.content.view.begin(), file.content.view.end());
-    const MultipartUpload upload{{key, bucket_.head_object(key).value_or(ObjectInfo()).tag},
-                                 bucket_.start_multipart(key)};
+    MultipartUpload upload{{key, bucket_.head_object(key).value_or(ObjectInfo()).tag},
+                           bucket_.start_multipart(key)};
     EXPECT_TRUE(bucket_.put_part(upload, 0, Payload::create(content)));
     bucket_.interrupted_completion_count = 1;
     EXPECT_FALSE(bucket_.complete_multipart(upload, 1));

@@ -150,16 +150,22 @@ auto SpaceReclaimer::list_oldest_files(
 void SpaceReclaimer::measure_oldest_files(std::uint64_t byte_count) {
   std::vector<Measurement> measurements;
   std::vector<CandidateKey> keys;
-  // An older file whose date does not show its age settles only after its discovery.
+  const auto candidates = list_oldest_files();
+  std::set<std::string_view> candidate_paths;
+  for (const auto& [key, file] : candidates) candidate_paths.insert(file.path);
+  // An older file becomes a candidate only once it has settled after its discovery.
   std::int64_t end_time_ns = INT64_MAX;
-  for (const auto& [path, entry] : backlog_.get_entries()) {
-    const QueuedFile& file = entry.file;
+  const auto check_file = [&](const std::string& path, const QueuedFile& file) {
     if (file.rule->is_expendable && !file.is_temporary && !file.rule->follows &&
-        file.stat.device == space_.device &&
-        context_.now < std::min(compute_ready_time(file), file.observation_time + kMaxSettleWait))
+        !file.is_requested && file.stat.device == space_.device &&
+        context_.now < file.observation_time + kMaxSettleWait && !candidate_paths.contains(path))
       end_time_ns = std::min(end_time_ns, file.get_order_time_ns());
+  };
+  for (const auto& [path, entry] : backlog_.get_entries()) check_file(path, entry.file);
+  for (const Transfer* transfer : dispatcher_.list_transfers()) {
+    if (!transfer->is_saved()) check_file(transfer->get_path(), transfer->get_file());
   }
-  for (const auto& [key, file] : list_oldest_files()) {
+  for (const auto& [key, file] : candidates) {
     if (std::get<0>(key) > end_time_ns) break;
     const bool is_unlinked = file.transfer != nullptr && !file.transfer->is_in_spool();
     measurements.push_back(
