@@ -6,6 +6,7 @@ import signal
 import subprocess
 
 from harness import open_route, wait_until
+from harness.admin_api import send_request
 from harness.agents import Agent
 from harness.monitoring import MonitoredServer
 
@@ -50,7 +51,8 @@ def test_server_counts_the_messages_that_it_discards(testbed):
     server.wait_for_metric("ready")
     # The server logs each name, so these requests exceed its queue of 1 MiB.
     for _ in range(30):
-        server.run_admin("remove", "--truck", "truck-1", "--upload-id", "0" * 32, "n" * 50_000)
+        send_request(server, "/v1/upload",
+                     {"truck": "truck-1", "upload_id": "0" * 32, "name": "n" * 50_000}, "DELETE")
     server.save_file()
     collector = testbed.start_process("cat", ["cat"], stdin=reader, stderr=subprocess.DEVNULL)
 

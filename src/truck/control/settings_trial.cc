@@ -247,7 +247,9 @@ void SettingsTrial::confirm_trial() {
 
 bool SettingsTrial::has_unresolved_configuration() const {
   return std::ranges::any_of(std::span(slots_).subspan(1), [](const SettingsSlot& slot) {
-    return slot.state == State::kPending || slot.state == State::kRejected ||
+    // A rejection after a rollback is the failure of its second trial.
+    return slot.state == State::kPending ||
+           (slot.state == State::kRejected && slot.rollback_count == 0) ||
            (slot.state == State::kRolledBack && slot.rollback_count <= 1);
   });
 }
