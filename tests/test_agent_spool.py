@@ -199,12 +199,21 @@ def test_ignore_pattern_protects_its_file_or_is_refused(testbed, pattern, exit_c
     ("", {"new.tmp"}), ('[spool]\nignore = ["*.tmp"]\n', {"new.tmp", "old.tmp"})])
 def test_saves_an_abandoned_temporary_file_unless_it_is_listed(testbed, config, remaining_files):
     agent = Agent(open_route(testbed), config)
-    # No program can set a change time, so the agent's clock is advanced instead.
-    agent.add_file("new.tmp", 100, age_s=-3640)
-    agent.add_file("old.tmp", 100)
-    wrapper = ["env", "LD_PRELOAD=" + glob.glob("/usr/lib/*/faketime/libfaketimeMT.so.1")[0],
-               "FAKETIME=+3700", "FAKETIME_DONT_FAKE_MONOTONIC=1", "NO_FAKE_STAT=1"]
-    assert agent.start("--once", wrapper=wrapper).wait() == 0, agent.process.describe()
+    agent.add_file("old.tmp", 100, age_s=86_400)
+    environment = {"LD_PRELOAD": glob.glob("/usr/lib/*/faketime/libfaketimeMT.so.1")[0],
+                   "FAKETIME_DONT_FAKE_MONOTONIC": "1", "FAKETIME_FORCE_MONOTONIC_FIX": "0",
+                   "NO_FAKE_STAT": "1"}
+    # The hour counts from the first run that has a server's time.
+    for offset_s in (0, 0, 3400, 3800, 3800):
+        if offset_s == 3400:
+            agent.add_file("new.tmp", 100, age_s=86_400)
+        assert agent.route.server.process.stop() == 0
+        with pytest.MonkeyPatch.context() as patch:
+            for name, value in (environment | {"FAKETIME": f"+{offset_s}"}).items():
+                patch.setenv(name, value)
+            agent.route.server.start()
+            assert agent.start("--once").wait() == 0, agent.process.describe()
+        assert offset_s > 3600 or "old.tmp" in agent.list_files()
     assert agent.list_files() == remaining_files
 
 

@@ -8,7 +8,7 @@ import pytest
 from harness import open_route
 from harness.agents import Agent
 from harness.fault_cluster import FAKETIME_LIBRARY
-from test_expected_failures import check_promise, expect_failure, poll_condition
+from test_expected_failures import check_promise, poll_condition
 
 
 def start_agent(testbed, pattern):
@@ -96,7 +96,7 @@ def test_copy_is_saved_after_a_start_with_a_clock_ahead(testbed, has_trigger):
                   "the generation that was rotated during the stop is not saved")
 
 
-@expect_failure()
+@pytest.mark.parametrize("has_trigger", [False, True])
 def test_absent_log_takes_no_unrelated_file_without_an_extension(testbed, has_trigger):
     """G4: neither the log nor the file outside the spool has an extension."""
     name = "camera" if has_trigger else "camera.log"

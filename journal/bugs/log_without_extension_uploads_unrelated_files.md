@@ -10,4 +10,4 @@
 
 **Fix.** A whole name also excludes another file type, by the test that applies inside the spool.
 
-**Open.** `camera_0043`, without an extension, still counts as a copy of `camera` (`test_absent_log_takes_no_unrelated_file_without_an_extension`). The search of an empty generation does not require the whole name.
+That left `camera_0043` as a copy of `camera`. Unless logrotate names its directory, a copy of a log without an extension now needs a dot or a date after the name (`test_absent_log_takes_no_unrelated_file_without_an_extension`).

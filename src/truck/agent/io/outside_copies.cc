@@ -153,6 +153,16 @@ bool has_whole_name(fs::path path, const fs::path& log_name) {
          !has_other_file_type(path, log_name);
 }
 
+// As in "syslog.1" or "syslog-20270108". A camera numbers its files as in "camera_0043".
+bool has_logrotate_suffix(const fs::path& path, const fs::path& log) {
+  constexpr std::size_t kMinDateSize = 8;
+  const std::string name = path.filename();
+  const std::size_t index = log.filename().native().size();
+  return index < name.size() &&
+         (name[index] == '.' || std::min(name.find_first_not_of("-_0123456789", index),
+                                         name.size()) > index + kMinDateSize);
+}
+
 // By modification time, with OutsideCopy::is_configured.
 std::map<std::pair<std::int64_t, fs::path>, bool> list_copies(const CopySearch& copy_search,
                                                               const CopyQuery& query) {
@@ -204,8 +214,9 @@ std::map<std::pair<std::int64_t, fs::path>, bool> list_copies(const CopySearch& 
   };
   std::map<std::pair<std::int64_t, fs::path>, bool> copies;
   for (const auto& [time_ns, path] : dated_paths) {
-    if ((!query.needs_whole_name || has_whole_name(path, log) || is_configured(path)) &&
-        is_copy(path))
+    const bool has_copy_name = (!query.needs_whole_name || has_whole_name(path, log)) &&
+                               (log.has_extension() || has_logrotate_suffix(path, log));
+    if ((has_copy_name || is_configured(path)) && is_copy(path))
       copies[{time_ns, path}] = is_configured(path);
   }
   return copies;
