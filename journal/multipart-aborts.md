@@ -8,7 +8,7 @@ the upload. After a crash between them, an abort deletes those chunks, whether h
 
 1. An upload whose completion was sent is not aborted by its writer.
 2. An object without an export record is trusted only by the writer whose completion has succeeded and whose upload is no longer listed. Anybody
-   else replaces it under its tag.
+   else replaces it under its tag. A record on the replica's own disk counts, even if a quorum read lacks it.
 3. Any other replica with the object's bytes lists the key's uploads before it evicts. If one is open, it replaces the object.
 4. A writer lists the key's uploads before its completion, and aborts them after its success. A replacement draws its part size, and so gets
    another ETag. None of the listed uploads can then meet its condition, so no abort meets a completion.
@@ -24,6 +24,8 @@ A reverse proxy may replace the `Server` header, so the rules apply unless it na
 - Rule 3 alone trusts an object whose upload the cleaner has aborted. Rule 2 alone misses a slow replica that replaces a recorded object.
 - At first rule 3 applied to the writer too. The script's control, whose store ignores aborts, showed that one upload that stays open then
   repeats the write without end. Now it costs one write per replica.
+- At first only a committed record counted for rule 2. A writer's commit can reach one replica before the two that this replica reads, and it then
+  replaced a sound object: 3 of 96 runs of `test_exports_each_file_once_and_serves_it_after_eviction` under load. Now it commits the record itself.
 - A temporary key and CopyObject write each file twice, and a default retention would keep both.
 - One streamed PUT cannot repeat a part, and needs another interface for request bodies.
 

@@ -20,8 +20,10 @@ void scan_versions(storage::Store& store, ScriptedCoordinator& coordinator,
         catalog::SizedVersion own{{key}};
         const auto related = std::make_shared<Related>();
         for (const storage::UploadRecord& record : page.value().records) {
-          const catalog::Version version{
+          catalog::Version version{
               record.key, storage::merge_states(record.state, coordinator.peer_states[record.key])};
+          if (coordinator.quorum_states.contains(record.key))
+            version.state = coordinator.quorum_states.at(record.key);
           if (record.key == key)
             own = {version, std::min(version.state.get_known_size(), max_size)};
           add_version(*related, version);
@@ -66,6 +68,7 @@ void ScriptedCoordinator::commit_state(upload::VersionKey key, storage::UploadSt
   if (uncommittable_keys.contains(key)) {
     return callback(make_error(ErrorCause::kUnavailable, "no quorum"));
   }
+  quorum_states.erase(key);
   harness_.get_store().merge_state(
       key, state, [callback](const auto& result) { callback(get_outcome(result)); });
 }

@@ -68,6 +68,8 @@ class ScriptedCoordinator final : public catalog::Coordinator {
   [[nodiscard]] std::uint64_t get_stable_map_version() const override { return map_version; }
 
   std::map<upload::VersionKey, storage::UploadState> peer_states;
+  // Until the next commit of the key, reads omit this disk and return this state.
+  std::map<upload::VersionKey, storage::UploadState> quorum_states;
   std::size_t sibling_read_count = 0;
   std::uint64_t max_committed_size = UINT64_MAX;
   std::optional<std::size_t> rank = 0;

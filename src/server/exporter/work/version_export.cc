@@ -73,6 +73,14 @@ class VersionExport final : public Operation<> {
     }
     if (!needs_object(state, record_.copy)) return merge_local_state();
     if (state.is_complete()) {
+      // The writer's commit may have reached this disk before the two that were read. Its object
+      // is recorded, so store_copy() must not replace it as that of an unknown writer.
+      const storage::UploadState merged =
+          storage::merge_states(state, {.exports = record_.state.exports});
+      if (const storage::ExportRecord* object = find_covering_object(merged, record_.copy)) {
+        object_ = *object;
+        return write_manifest();
+      }
       return has_read_siblings ? write_object(plan_complete_object(layout_, committed))
                                : read_with_siblings();
     }

@@ -149,6 +149,22 @@ TEST_F(SharedPartsTest, ReplacesAnUnrecordedObjectWhoseUploadWasAborted) {
   expect_durable_object(export_file(file));
 }
 
+TEST_F(SharedPartsTest, KeepsAnObjectWhoseRecordHasReachedOnlyThisDisk) {
+  config_.evict = false;
+  restart_server();
+  const TestFile file = save_file(make_test_file("video", 3 * kPartSize));
+  const storage::UploadState unexported_state = get_record(file).state;
+  ASSERT_THAT(unexported_state.exports, IsEmpty());
+  run_for(5s);
+  config_.evict = true;
+  restart_server();
+  coordinator_->quorum_states[file.key] = unexported_state;
+  run_for(10min);
+  EXPECT_THAT(coordinator_->quorum_states, IsEmpty());
+  EXPECT_EQ(data_request_counts_[RequestKind::kPutPart], 3U);
+  expect_durable_object(file);
+}
+
 TEST_F(SharedPartsTest, ReplacesARecordedObjectThatHasAnOpenUpload) {
   config_.evict = false;
   restart_server();
