@@ -23,7 +23,8 @@ VARIANTS = ("field/piped_log_loses_shutdown_lines.py --reload",
             "recorded/stalled_trucks_stop_all_exports.py --single")
 # They measure rates or take gigabytes, so each needs an idle machine.
 HEAVY_PREFIXES = ("limits/", "overload/", "history/locked_checkpoints_stall_servers",
-                  "history/retention_of_one_log_stalls_server")
+                  "history/retention_of_one_log_stalls_server",
+                  "clients/returning_link_pauses_upload")
 
 
 def list_cases():
