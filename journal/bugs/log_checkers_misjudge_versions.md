@@ -11,3 +11,5 @@ capture delay needs its bytes or a gap record, with or without space.
 
 **Open.** Without space, a byte is safe only once it is committed, whatever the link, and the checker still promises no more. Keeping the uncommitted tail in memory was not
 built: a generation whose first bytes are gone cannot be hashed again for its Seal.
+
+An independent check found that narrower order rule wider than its seed needs: it required neither a cut by a power loss nor a whole saved copy. It is undone, so the checker can misjudge such a seed again.

@@ -163,8 +163,6 @@ void AgentChecker::check_deletion(const std::string& path, const SpoolInode& ino
   const upload::Seal seal{inode.content.size(), compute_sha256(inode.content)};
   std::map<std::string, bool> is_latest_by_name;  // Versions have an order only within a name.
   std::set<std::string> saved_names;
-  std::set<std::string> ending_names;  // Of those with a version that has the file's last byte.
-  const std::size_t end_offset = to_string_view(inode.content).find_last_not_of('\0') + 1;
   for (const auto& [key, attempt] : attempts_) {
     // On FAT, nothing tells a file from a later one with the same name, time and content.
     const auto is_same_file = [&](const FileInstance* instance) {
@@ -180,18 +178,13 @@ void AgentChecker::check_deletion(const std::string& path, const SpoolInode& ino
         attempt.seal == seal || (is_saved_log && range != attempt.log_ranges.end() &&
                                  range->second.is_consistent(inode.content));
     if (is_match || attempt.instances.size() == 1) is_latest_by_name[key.second.name] = is_match;
-    if (!is_match || !attempt.is_complete) continue;
-    saved_names.insert(key.second.name);
-    if (attempt.seal == seal || range->second.offset + range->second.bytes.size() >= end_offset)
-      ending_names.insert(key.second.name);
+    if (is_match && attempt.is_complete) saved_names.insert(key.second.name);
   }
   const bool is_saved = !saved_names.empty();
   const auto has_latest = [&](const std::string& name) { return is_latest_by_name.at(name); };
   // An undone rewrite is newer than the file's content, so it may stay the latest of a former name.
-  const bool is_latest =
-      inode.instance->is_reverted
-          ? std::ranges::any_of(saved_names, has_latest)
-          : std::ranges::all_of(ending_names.empty() ? saved_names : ending_names, has_latest);
+  const bool is_latest = inode.instance->is_reverted ? std::ranges::any_of(saved_names, has_latest)
+                                                     : std::ranges::all_of(saved_names, has_latest);
   if (is_saved && is_latest && inode.writer_count == 0) return;
   world_.report_violation(fmt::format(
       "P8: {} deleted {} with size={}, although is_saved={} is_latest={} writer_count={}", truck_,
