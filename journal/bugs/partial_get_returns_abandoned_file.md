@@ -14,7 +14,7 @@
 | The agent confirms its attempt after the first commit | Sound. It needs a flag in the Open, a message, a field in the state and a sync for each unfinished upload, and does not cover released agents. Not built |
 
 **Fix.** The servers no longer guess. If an agent's unsealed version outranks one of `send`, a query without an upload id exits with 2 and names both ids. It answers if the file's declared modification time is later
-than that version's save, which holds for a log that is opened afterwards.
+than that version's save, which holds for a log that is opened afterwards. Within the second of that save, the two files' own dates decide; without that rule, an existing test's log was refused.
 
 **Cost, and what remains.** An old file that an agent uploads after a `send` of its name needs `--upload-id` until it is complete. A truck whose clock is ahead by more than the time between the agent's Open and the
 `send` still gets the abandoned prefix.

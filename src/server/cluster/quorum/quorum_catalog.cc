@@ -92,8 +92,10 @@ Expected<> check_prefix_order(const catalog::VersionFilter& filter, const Catalo
   if (previous == nullptr || !is_reserved_ordinal(previous->ordinal)) return {};
   // Release 0.1 dated no save, and its versions precede every epoch.
   const std::int64_t save_unix_seconds = previous->get_save_time().unix_seconds;
-  if (save_unix_seconds == 0 ||
-      Duration(get_state(selected).modification_time_ns) / 1s > save_unix_seconds) {
+  // That date has whole seconds. Within its second, the dates of the two files decide.
+  const std::int64_t time_ns = get_state(selected).modification_time_ns;
+  if (save_unix_seconds == 0 || std::pair(Duration(time_ns) / 1s, time_ns) >
+                                    std::pair(save_unix_seconds, previous->modification_time_ns)) {
     return {};
   }
   return make_error(
