@@ -114,7 +114,9 @@ void Pipeline::update_inventory() {
       context_.volumes.list_unread_directories();
   for (const auto& [directory, error] : last_scan_.value().directory_errors)
     unread_directories.push_back({directory});
-  inventory_.update(is_settled() ? last_scan_.value().start_time : TimePoint::min(),
+  const ScanResult& scan = last_scan_.value();
+  const bool has_same_volumes = scan.volume_change_count == context_.volumes.get_change_count();
+  inventory_.update(has_same_volumes ? scan.start_time : TimePoint::min(), is_settled(),
                     unread_directories);
 }
 

@@ -30,6 +30,9 @@ struct FileSelection {
   std::vector<SelectedFile> files;  // Ordered by `path_hash`.
   // Every match of the request's arrival is in `files`, or is saved.
   bool is_fixed = false;
+  // The same, apart from a file that was changing. It becomes `is_fixed` at the next start, after
+  // which only dates could exclude a later file.
+  bool is_scanned = false;
   std::vector<std::uint64_t> volume_ids;  // That had matches then. Another card may have more.
 
   [[nodiscard]] bool may_add_file(const SpoolFileView& file) const;
@@ -44,7 +47,7 @@ struct FileSelection {
   [[nodiscard]] std::uint64_t count_missing_files(
       const std::set<std::uint64_t>& visited_hashes) const;
 
-  HAUL_FIELDS(files, is_fixed, volume_ids)
+  HAUL_FIELDS(files, is_fixed, volume_ids, is_scanned)
   bool operator==(const FileSelection&) const = default;
 };
 

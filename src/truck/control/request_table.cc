@@ -239,6 +239,11 @@ const PathPattern& RequestRecord::get_pattern() const {
   return pattern;
 }
 
+RequestTable::RequestTable(RequestState state) : state_(std::move(state)) {
+  for (RequestRecord& record : state_.records)
+    record.selection.is_fixed |= record.selection.is_scanned;
+}
+
 Expected<> RequestTable::set_requests(const upload::TruckDocument& document, const Clocks& clocks) {
   const auto list = decode_tagged<upload::RequestList>(Bytes(document.content));
   if (!list || list->requests.size() > upload::kMaxOpenRequestCount) {
@@ -316,7 +321,8 @@ void RequestTable::replace_log_number(std::uint64_t old_number, std::uint64_t ne
 
 bool RequestTable::update_progress(const SpoolWalker& walker, bool is_complete,
                                    const Clocks& clocks,
-                                   const std::vector<UnreadDirectory>& unread_directories) {
+                                   const std::vector<UnreadDirectory>& unread_directories,
+                                   bool is_scanned) {
   if (!has_open_request()) return false;
   std::vector<UnsavedFiles> totals(state_.records.size());
   walker([&](const SpoolFileView& file) {
@@ -336,19 +342,24 @@ bool RequestTable::update_progress(const SpoolWalker& walker, bool is_complete,
           std::max(record.matched_file_count, record.saved_file_count + record.lost_file_count +
                                                   files.file_count + absent_count);
     }
-    const bool is_final =
-        is_complete && !waits_for_other_state(record, files, clocks, may_have_predecessor_) &&
+    const bool has_all_volumes =
+        !waits_for_other_state(record, files, clocks, may_have_predecessor_) &&
         !std::ranges::any_of(unread_directories, [&](const UnreadDirectory& directory) {
           return waits_for_directory(record, files, directory);
         });
+    const bool is_final = is_complete && has_all_volumes;
     update_open_files(record, files, is_final);
     const bool may_lack_files = std::ranges::any_of(
         unread_directories,
         [&](const UnreadDirectory& directory) { return may_have_unseen_match(record, directory); });
-    if (is_final && !may_lack_files && !files.exceeds_selection &&
-        !std::exchange(record.selection.is_fixed, true)) {
-      for (const VolumeProgress& volume : record.volumes)
-        record.selection.volume_ids.push_back(volume.volume_id);
+    FileSelection& selection = record.selection;
+    if ((is_complete || is_scanned) && has_all_volumes && !may_lack_files &&
+        !files.exceeds_selection) {
+      selection.is_fixed |= is_complete;
+      if (!std::exchange(selection.is_scanned, true)) {
+        for (const VolumeProgress& volume : record.volumes)
+          selection.volume_ids.push_back(volume.volume_id);
+      }
     }
     if (is_final) count_missing_logs(record, files);
     const bool has_last_count = is_final && !files.has_waiting_file;

@@ -113,7 +113,7 @@ struct RequestState {
 // keep it open. Performs no I/O and reads no clock.
 class RequestTable {
  public:
-  explicit RequestTable(RequestState state) : state_(std::move(state)) {}
+  explicit RequestTable(RequestState state);
 
   // While it is set, and until no request is open, another state of this truck may have received
   // the requests without having reported them.
@@ -127,8 +127,10 @@ class RequestTable {
   void replace_log_number(std::uint64_t old_number, std::uint64_t new_number);
   // Counts the waiting files. If `is_complete`, `walker` visits every file that existed when the
   // last request arrived, and a request without a waiting file ends. Returns true if one has ended.
+  // With `is_scanned`, a scan since then has ended, but some changes may be unobserved.
   bool update_progress(const SpoolWalker& walker, bool is_complete, const Clocks& clocks,
-                       const std::vector<UnreadDirectory>& unread_directories = {});
+                       const std::vector<UnreadDirectory>& unread_directories = {},
+                       bool is_scanned = false);
 
   [[nodiscard]] bool has_open_request() const;
   [[nodiscard]] bool has_open_request_with_since() const;

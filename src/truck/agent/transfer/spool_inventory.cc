@@ -2,6 +2,8 @@
 
 #include "upload/protocol/recording.h"
 
+#include <algorithm>
+
 namespace haul::agent {
 namespace {
 
@@ -119,17 +121,17 @@ void SpoolInventory::apply_requests(Transfer& transfer) const {
                                      read_clocks()));
 }
 
-void SpoolInventory::update(TimePoint scan_start_time,
+void SpoolInventory::update(TimePoint scan_start_time, bool is_settled,
                             const std::vector<control::UnreadDirectory>& unread_directories) {
   if (context_.now < next_update_time_) return;
   next_update_time_ = context_.now + kIntervalPerFile * std::ssize(backlog_.get_entries());
   const auto walker = std::bind_front(&SpoolInventory::visit_files, this);
-  start_writer_probes(scan_start_time);
+  start_writer_probes(is_settled ? scan_start_time : TimePoint::min());
   summary_ = control::summarize_spool(walker);
   const bool has_new_writer = writer_probe_.take_new_writer();
   if (!context_.requests.has_open_request()) return;
   if (has_new_writer) apply_requests();
-  const bool is_complete =
+  const bool is_scanned =
       scan_start_time >= request_time_ && (!context_.requests.has_open_request_with_since() ||
                                            writer_probe_.has_covered(request_time_));
   const control::Clocks clocks = read_clocks();
@@ -137,8 +139,17 @@ void SpoolInventory::update(TimePoint scan_start_time,
   for (Transfer* transfer : dispatcher_.list_transfers()) {
     if (transfer->get_generation() != nullptr) apply_requests(*transfer);
   }
-  if (context_.requests.update_progress(walker, is_complete, clocks, unread_directories))
+  const auto count_scanned_selections = [this] {
+    return std::ranges::count_if(context_.requests.get_state().records,
+                                 [](const auto& record) { return record.selection.is_scanned; });
+  };
+  const std::ptrdiff_t scanned_count = count_scanned_selections();
+  if (context_.requests.update_progress(walker, is_scanned && is_settled, clocks,
+                                        unread_directories, is_scanned))
     apply_requests();
+  // Otherwise a stop within the next second would let the request select later files.
+  if (count_scanned_selections() > scanned_count)
+    context_.store.set_requests(context_.requests.get_state());
 }
 
 // Listings need the writers of the held files too, which no transfer inspects.

@@ -20,7 +20,7 @@ class SpoolInventory {
   void apply_requests(Transfer& transfer) const;
   void handle_saved_file(const Transfer& transfer);
   // `scan_start_time` is that of the last finished scan. Visits the files at a bounded rate.
-  void update(TimePoint scan_start_time,
+  void update(TimePoint scan_start_time, bool is_settled,
               const std::vector<control::UnreadDirectory>& unread_directories);
 
   void visit_files(const control::FileVisitor& visitor) const;
