@@ -848,6 +848,7 @@ those written during the work on 0.2.1 are in `tests/reproductions` of commits 9
 - [A replacement that had started without an archive never restored its index](bugs/start_without_export_hides_archive.md)
 - [A starting server admitted a revoked operator](bugs/starting_server_admits_revoked_operator.md)
 - [A starting server told older commands that there are no trucks](bugs/starting_server_denies_trucks_to_old_client.md)
+- [On a starved host, the test of interface changes sees a second Open](bugs/starved_host_reopens_upload_in_interface_test.md)
 - [The status hid a failed removal from a group](bugs/status_hides_failed_removal_of_group.md)
 - [The status gives only the id of a removed server of 0.2.0](bugs/status_omits_name_of_removed_old_server.md)
 - [A piped upload failed when it moved to another server](bugs/stdin_upload_lost_on_server_change.md)

@@ -28,6 +28,7 @@ def wait_for_traffic(emulator, client, path_name):
                               f"traffic on {path_name}")
 
 
+@pytest.mark.exclusive
 @pytest.mark.parametrize("names_interfaces", [True, False], ids=["named", "discovered"])
 def test_upload_follows_its_interfaces(testbed, names_interfaces):
     path = testbed.directory / "video.bin"
