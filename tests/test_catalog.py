@@ -286,7 +286,9 @@ def test_erasure_forgets_the_name_and_the_hash(testbed, server_count, moment):
     files = export_files(tier, {"driver-jane-doe.mp4": 1000})
     if moment == "in_segment":
         tier.wait_for_metric("exported_uploads", 0)
-        assert any(file.parent.name == "segments" for file in find_traces(tier, target, files))
+        # A pass may replace the segment between its listing and its read.
+        wait_until(lambda: any(file.parent.name == "segments"
+                               for file in find_traces(tier, target, files)), "the segment")
     erase_files(tier, files)
     wait_until(lambda: not find_traces(tier, target, files), "the end of every trace")
     check_downloads(tier.servers[0], kept_files)
