@@ -259,7 +259,9 @@ def find_traces(tier, target, files):
                 for pattern in (path.name.encode(), sha256.encode(), bytes.fromhex(sha256))]
     traces = []
     for directory in [target.directory, *(server.data_directory for server in tier.servers)]:
-        for file in directory.rglob("*"):
+        # os.walk() tolerates a directory that a server deletes meanwhile.
+        for file in [directory / parent / name
+                     for parent, _, names in os.walk(directory) for name in names]:
             try:
                 content = file.read_bytes() if file.name != "access.log" else b""
             except (FileNotFoundError, IsADirectoryError):
@@ -286,9 +288,7 @@ def test_erasure_forgets_the_name_and_the_hash(testbed, server_count, moment):
     files = export_files(tier, {"driver-jane-doe.mp4": 1000})
     if moment == "in_segment":
         tier.wait_for_metric("exported_uploads", 0)
-        # A pass may replace the segment between its listing and its read.
-        wait_until(lambda: any(file.parent.name == "segments"
-                               for file in find_traces(tier, target, files)), "the segment")
+        assert any(file.parent.name == "segments" for file in find_traces(tier, target, files))
     erase_files(tier, files)
     wait_until(lambda: not find_traces(tier, target, files), "the end of every trace")
     check_downloads(tier.servers[0], kept_files)
