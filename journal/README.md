@@ -781,6 +781,7 @@ those written during the work on 0.2.1 are in `tests/reproductions` of commits 9
 - [A crash of SeaweedFS lost evicted files](bugs/seaweedfs_crash_loses_evicted_files.md)
 - [On a versioned SeaweedFS bucket, `erase` left objects](bugs/seaweedfs_erase_leaves_objects.md)
 - [On a versioned SeaweedFS bucket, `erase` left the objects below `x.versions/`](bugs/seaweedfs_erase_leaves_unlisted_objects.md)
+- [Two SeaweedFS instances of the tests joined each other](bugs/seaweedfs_instances_share_sockets.md)
 - [On SeaweedFS, `erase --dry-run` called every unlocked object's lock unknown](bugs/seaweedfs_lock_is_unknown.md)
 - [On SeaweedFS, the lock of an object below `x.versions/` is not seen](bugs/seaweedfs_lock_of_unlisted_object.md)
 - [On a versioned SeaweedFS bucket, some long names were never exported](bugs/seaweedfs_long_name_blocks_export.md)

@@ -16,7 +16,7 @@ import botocore.exceptions
 
 from harness.files import compute_sha256
 from harness.namespaces import run_checked
-from harness.ports import reserve_port
+from harness.ports import reserve_host_port, reserve_port
 from harness.processes import Event, Process
 from harness.testbed import REPOSITORY_ROOT, Testbed
 
@@ -135,7 +135,8 @@ class SeaweedTarget(S3Target):
         assert program, "weed is not on PATH; conda-forge has it as seaweedfs"
         self.data_directory.mkdir()
         host, port = self.address.split(":")
-        ports = [f"-{name}={reserve_port()}" for name in (
+        # Its components reach each other through /tmp/seaweedfs-*-PORT.sock.
+        ports = [f"-{name}={reserve_host_port()}" for name in (
             "master.port", "master.port.grpc", "volume.port", "volume.port.grpc", "filer.port",
             "filer.port.grpc", "s3.port.grpc")]
         self.process = self.testbed.start_process(

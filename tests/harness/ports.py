@@ -1,5 +1,8 @@
 """Port numbers that no other test process uses."""
 
+import fcntl
+import functools
+import os
 import random
 import socket
 
@@ -24,3 +27,19 @@ def reserve_port() -> int:
         _reservations.append(reservation)
         return port
     raise RuntimeError(f"no free port in {PORT_RANGE}")
+
+
+@functools.cache
+def _open_lock_file() -> int:
+    return os.open(f"/tmp/haul-ports-{os.getuid()}.lock", os.O_RDWR | os.O_CREAT, 0o600)
+
+
+def reserve_host_port() -> int:
+    """As reserve_port, and also unique among network namespaces, for a port that names a file."""
+    while True:
+        port = reserve_port()
+        try:
+            fcntl.lockf(_open_lock_file(), fcntl.LOCK_EX | fcntl.LOCK_NB, 1, port)
+        except BlockingIOError:
+            continue
+        return port
