@@ -50,6 +50,18 @@ def read_sent_bytes() -> int:
     return max(int(path.read_text()) for path in paths)
 
 
+def read_packet_counts() -> dict[str, int]:
+    """TCP includes the loopback interface."""
+    rows = [line.split() for line in Path("/proc/net/snmp").read_text().splitlines()]
+    counts = {names[0] + name: int(value) for names, values in zip(rows[::2], rows[1::2])
+              for name, value in zip(names[1:], values[1:])}
+    for path in Path("/sys/class/net").glob("*/statistics/?x_*"):
+        if path.name[3:] in ("packets", "bytes", "dropped"):
+            counts[f"{path.parts[-3]}:{path.name}"] = int(path.read_text())
+    return {name: count for name, count in counts.items()
+            if count and not name.startswith(("Ip", "Icmp"))}
+
+
 def print_usage(role: str, index: int, interval_s: float, duration_s: float) -> None:
     """Prints one JSON line of counters per interval."""
     end_time = time.time() + duration_s
@@ -58,5 +70,6 @@ def print_usage(role: str, index: int, interval_s: float, duration_s: float) -> 
         print(json.dumps({"event": "usage", "role": role, "index": index, "unix_s": sample_time,
                           "core_count": os.cpu_count(), "cpu_s": read_cpu_seconds(),
                           "running_s": running_s, "queued_s": queued_s,
-                          "sent_bytes": read_sent_bytes()} | read_disk_counters()), flush=True)
+                          "sent_bytes": read_sent_bytes(), "packets": read_packet_counts()}
+                         | read_disk_counters()), flush=True)
         time.sleep(max(0, sample_time + interval_s - time.time()))
