@@ -21,17 +21,27 @@ Truck::Truck(TruckContext& context, TruckHost& host, const upload::ClientConfig&
     : context_(context),
       random_(seed),
       name_(config.tls_context->get_credentials()->get_identity().name),
-      client_(host.get_driver(), config, std::bind_front(&Truck::handle_event, this)),
-      subscriber_(context.options.subscribes ? &host.add_subscriber(config) : nullptr) {}
+      client_(host.get_driver(), config, std::bind_front(&Truck::handle_event, this)) {
+  const Options& options = context.options;
+  if (options.subscribes || options.file_rate > 0)
+    subscriber_ = &host.add_subscriber(config, options.subscribes);
+  // As an idle agent does, and on its connection: a reservation would make the pool busy.
+  if (options.file_rate > 0)
+    subscriber_->reserve_epoch(epoch_, std::bind_front(&Truck::set_epoch, this));
+}
 
 void Truck::reserve_epoch() {
   ordinal_.value = {};
   client_.reserve_ordinal("", epoch_, [this](TimePoint, const Expected<upload::Ordinal>& ordinal) {
-    if (!ordinal) return;
-    epoch_ = ordinal->get_epoch();
-    ordinal_.value = upload::Ordinal::create(epoch_, 1).value_or(upload::Ordinal{});
-    for (const auto& entry : std::exchange(ordinal_.ready_handlers, {})) entry.second();
+    if (ordinal) set_epoch(*ordinal);
   });
+}
+
+void Truck::set_epoch(upload::Ordinal ordinal) {
+  has_requested_epoch_ = true;
+  epoch_ = ordinal.get_epoch();
+  ordinal_.value = upload::Ordinal::create(epoch_, 1).value_or(upload::Ordinal{});
+  for (const auto& entry : std::exchange(ordinal_.ready_handlers, {})) entry.second();
 }
 
 // With two of its replicas down, a truck's files commit only under a new epoch.

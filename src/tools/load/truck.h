@@ -29,7 +29,7 @@ class Truck {
   // The client's side of the handshake ends before the server has verified its certificate.
   [[nodiscard]] bool has_server_answered() const {
     return get_stream() != nullptr && get_status().server &&
-           (subscriber_ == nullptr || subscriber_->is_connected());
+           (subscriber_ == nullptr || subscriber_->is_ready());
   }
   [[nodiscard]] upload::ClientStatus get_status() const { return client_.get_status(); }
 
@@ -56,6 +56,7 @@ class Truck {
   };
 
   void reserve_epoch();
+  void set_epoch(upload::Ordinal ordinal);
   void restart_files();
   File& enqueue_file(TimePoint arrival_time);
   void refill_busy_files(TimePoint now);
@@ -77,7 +78,7 @@ class Truck {
   std::uint64_t epoch_ = 1;  // The latest; above 0, as for an agent that has its state.
   bool has_requested_epoch_ = false;
   upload::Client client_;
-  const Subscriber* subscriber_;  // May be null.
+  Subscriber* subscriber_ = nullptr;
 };
 
 }  // namespace haul::load

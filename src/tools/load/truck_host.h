@@ -20,8 +20,8 @@ class TruckHost final : public Task, private PacketSink, private emulator::Packe
 
   [[nodiscard]] upload::ClientDriver& get_driver() { return driver_; }
   [[nodiscard]] mptcp::Endpoint& get_endpoint() { return endpoint_; }
-  Subscriber& add_subscriber(upload::ClientConfig config) {
-    return *(subscriber_ = std::make_unique<Subscriber>(driver_, std::move(config)));
+  Subscriber& add_subscriber(upload::ClientConfig config, bool subscribes) {
+    return *(subscriber_ = std::make_unique<Subscriber>(driver_, std::move(config), subscribes));
   }
   void receive_packet(TimePoint now, std::size_t path_index, Bytes packet);
 
