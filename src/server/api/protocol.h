@@ -38,7 +38,8 @@ struct ServerSummary {
   std::uint64_t connection_count = 0;
   std::uint64_t stored_bytes = 0;
   std::uint64_t free_bytes = 0;
-  HAUL_FIELDS(version, unready_cause, connection_count, stored_bytes, free_bytes)
+  std::string retention_failure;
+  HAUL_FIELDS(version, unready_cause, connection_count, stored_bytes, free_bytes, retention_failure)
 };
 
 struct MemberStatus {
@@ -59,6 +60,7 @@ struct ServerStatus {
   std::vector<Metric> metrics;
   std::vector<MemberStatus> members;              // The cluster map; empty on a single server.
   std::vector<std::string> unsigned_revocations;  // Serial numbers that no signed list covers.
+  std::string retention_failure;                  // It is in `warnings`, and peers report it too.
 };
 
 struct TruckStatus {

@@ -95,6 +95,8 @@ Expected<std::unique_ptr<Backend>> Backend::open(runtime::EventLoop& loop, const
   }
   cluster_runtime::ServiceConfig cluster_config = settings.cluster;
   cluster_config.node.has_webhook = settings.startup.export_config.webhook.has_value();
+  cluster_config.has_export_target =
+      settings.startup.export_config.directory || settings.startup.export_config.s3;
   cluster_config.node.previous_cluster_id = marker->get_cluster_id();
   cluster_config.node.loss_message = marker->describe_loss();
   backend->start_restore_detector();

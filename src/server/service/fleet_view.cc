@@ -25,7 +25,8 @@ admin::ServerSummary summarize_status(const admin::ServerStatus& status) {
           .unready_cause = status.unready_cause,
           .connection_count = admin::get_metric_value(status.metrics, "connections"),
           .stored_bytes = admin::get_metric_value(status.metrics, "stored_bytes"),
-          .free_bytes = admin::get_metric_value(status.metrics, "disk_free_bytes")};
+          .free_bytes = admin::get_metric_value(status.metrics, "disk_free_bytes"),
+          .retention_failure = status.retention_failure};
 }
 
 EncodedTruckPage read_page(const TruckRegistry& trucks, const TrucksQuery& query) {
@@ -58,8 +59,12 @@ void FleetView::collect_status(StatusCallback callback) const {
             member.summary = member.name == status.name
                                  ? summarize_status(status)
                                  : decode_answer<admin::ServerSummary>(answers, member.name);
-            if (member.summary) continue;
-            status.warnings.push_back(fmt::format("server {:?} does not answer", member.name));
+            if (!member.summary) {
+              status.warnings.push_back(fmt::format("server {:?} does not answer", member.name));
+            } else if (member.name != status.name && !member.summary->retention_failure.empty()) {
+              status.warnings.push_back(fmt::format("retention: on server {:?}: {}", member.name,
+                                                    member.summary->retention_failure));
+            }
           }
           callback(std::move(status));
         });

@@ -28,8 +28,11 @@ class FleetViewTest : public testing::Test {
   FleetView make_view(const std::string& name, const std::vector<std::string>& peers = {}) {
     return {registries_[name],
             orders_,
-            [name](const StatusCallback& callback) {
-              callback({.name = name, .version = name, .members = {{"a"}, {"b"}, {"silent"}}});
+            [name, failure = retention_failures_[name]](const StatusCallback& callback) {
+              callback({.name = name,
+                        .version = name,
+                        .members = {{"a"}, {"b"}, {"silent"}},
+                        .retention_failure = failure});
             },
             {[peers] { return peers; }, std::bind_front(&FleetViewTest::send_query, this)}};
   }
@@ -48,6 +51,7 @@ class FleetViewTest : public testing::Test {
   }
 
   std::map<std::string, TruckRegistry> registries_;
+  std::map<std::string, std::string> retention_failures_;
   fleet::OrderIndex orders_;
 };
 
@@ -132,6 +136,17 @@ TEST_F(FleetViewTest, ReportsASilentServer) {
   EXPECT_EQ(page.unreachable_servers, std::vector<std::string>{"silent"});
   view.list_trucks({.skipped_servers = {"silent"}}, store_page);
   EXPECT_TRUE(page.unreachable_servers.empty());
+}
+
+TEST_F(FleetViewTest, ReportsTheRetentionFailureOfAPeer) {
+  registries_["b"];
+  retention_failures_ = {{"a", "own failure"}, {"b", "a segment is missing"}};
+  admin::ServerStatus status;
+  make_view("a", {"b"}).collect_status([&](admin::ServerStatus result) {
+    status = std::move(result);
+  });
+  ASSERT_EQ(status.warnings.size(), 2U);
+  EXPECT_EQ(status.warnings.front(), R"(retention: on server "b": a segment is missing)");
 }
 
 TEST_F(FleetViewTest, SnapshotKeepsRecentTrucksAndDetectsDamage) {

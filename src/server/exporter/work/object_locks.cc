@@ -208,7 +208,7 @@ class LockableDeletion final : public Operation<catalog::ObjectDeletion> {
 
   void handle_deletion(const Expected<>& result) {
     if (!result && result.error().cause == ErrorCause::kPermissionDenied) {
-      return refuse_if_present(result.error().message);
+      return refuse_if_present(result.error());
     }
     if (!result) return finish(make_unexpected(result.error()));
     if (const ExportRecord* object = find_export_record(get_state(), keys_.front())) {
@@ -220,17 +220,25 @@ class LockableDeletion final : public Operation<catalog::ObjectDeletion> {
   }
 
   // Another server may have deleted the object, and crashed before the tombstone.
-  void refuse_if_present(const std::string& refusal) {
+  void refuse_if_present(const Error& refusal) {
     check_existence(*context_.target, keys_.front(),
                     bind_success_step([this, refusal](bool exists) {
-                      if (exists) {
-                        return report_result(
-                            Error{ErrorCause::kPermissionDenied,
-                                  "the archive refuses to delete a locked object: " + refusal});
-                      }
+                      if (exists) return report_refusal(refusal);
                       keys_.pop_front();
                       delete_next_object();
                     }));
+  }
+
+  // A lock is no failure of retention, but a missing permission is.
+  void report_refusal(const Error& refusal) {
+    const auto report_cause = [this, message = refusal.message](const Expected<>& result) {
+      const bool is_unlocked = result.error().cause == ErrorCause::kFailed;
+      report_result(Error{is_unlocked ? ErrorCause::kFailed : ErrorCause::kPermissionDenied,
+                          fmt::format("the archive refuses to delete {} object: {}",
+                                      is_unlocked ? "an unlocked" : "a locked", message)});
+    };
+    classify_refusal(*context_.target, keys_.front(),
+                     bind_step(report_cause))(make_unexpected(refusal));
   }
 
   void report_result(std::optional<Error> refusal) {
