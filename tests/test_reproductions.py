@@ -20,6 +20,7 @@ TIMEOUT_S = 900
 VARIANTS = ("field/piped_log_loses_shutdown_lines.py --reload",
             "recorded/expired_server_stays_accepted.py --expired-truck",
             "recorded/failed_release_deletes_held_file.py --viewer",
+            "recorded/mount_point_with_marker_denies_files.py --fstab",
             "recorded/stalled_trucks_stop_all_exports.py --single")
 # They measure rates or take gigabytes, so each needs an idle machine.
 HEAVY_PREFIXES = ("limits/", "overload/", "history/locked_checkpoints_stall_servers",

@@ -33,10 +33,10 @@ class LocalCluster:
                  config: str = "") -> None:
         self.testbed = testbed
         self.directory = testbed.make_path("cluster")
-        config_path = testbed.make_path("server.toml")
-        config_path.write_text(config)
+        self.config_path = testbed.make_path("server.toml")
+        self.config_path.write_text(config)
         self.arguments = ["cluster", "up", "--servers", server_count, "--dir", self.directory,
-                          "--config", config_path, *arguments]
+                          "--config", self.config_path, *arguments]
         testbed.authority_directory = self.directory / "ca"
         # The SHA-256 of each completed upload, by truck and name.
         self.saved_files: dict[tuple[str, str], str] = {}

@@ -60,6 +60,7 @@ void describe_retention(const catalog::RetentionStatistics& statistics, admin::S
   metrics.add("retention_failing",
               "1 if the latest pass has left an expired version, for a failure.",
               statistics.failure.empty() ? 0 : 1);
+  status.retention_failure = statistics.failure;
   if (!statistics.failure.empty()) status.warnings.push_back("retention: " + statistics.failure);
 }
 

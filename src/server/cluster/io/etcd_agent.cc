@@ -103,9 +103,24 @@ Expected<> EtcdAgent::publish_report(cluster::ServerReport report) {
   return registry_.publish_report(server_name_, report, replacement_timeout_);
 }
 
+// Without the map, empty disks cannot form a cluster that calls the archive's files absent.
+Expected<> EtcdAgent::check_archive_use(const NodeView& node, const StoredMap& stored) {
+  if (node.archive_use != ArchiveUse::kUnknown || delivered_map_ || !stored.map ||
+      !stored.map->cluster_id)
+    return {};
+  return registry_.require_no_archive(*stored.map->cluster_id);
+}
+
+Expected<> EtcdAgent::publish_archive_use(const NodeView& node) {
+  const bool has_archive = node.archive_use == ArchiveUse::kPresent;
+  if (!node.cluster_id || (!has_archive && node.archive_use != ArchiveUse::kAbsent)) return {};
+  return registry_.record_archive(has_archive ? node.cluster_id : std::nullopt);
+}
+
 Expected<> EtcdAgent::run_round(const NodeView& node) {
   const Expected<StoredMap> stored = registry_.read_map();
   HAUL_TRY(stored);
+  HAUL_TRY(check_archive_use(node, *stored));
   if (stored->map && stored->map != delivered_map_) {
     delivered_map_ = stored->map;
     map_handler_(*stored->map);
@@ -129,7 +144,9 @@ Expected<> EtcdAgent::run_round(const NodeView& node) {
       std::exchange(published_epoch_, finished_epoch) != finished_epoch &&
       stored->map->find_handoff_server() != nullptr;
   const bool has_turn = random_.draw_below(stored->map->servers.size()) < kSupervisionTurnCount;
-  return has_turn || has_just_finished ? supervise_cluster() : Expected<>{};
+  if (!has_turn && !has_just_finished) return {};
+  HAUL_TRY(supervise_cluster());
+  return publish_archive_use(node);
 }
 
 bool EtcdAgent::was_paused(TimePoint now) const {

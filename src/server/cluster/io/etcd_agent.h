@@ -12,10 +12,19 @@
 
 namespace haul::cluster_runtime {
 
+// What a server knows of its cluster's archive.
+enum class ArchiveUse : std::uint8_t {
+  kUnknown,  // It has no export target, and its disk has no history.
+  kPresent,
+  kByPeers,  // It has no export target, but another member may have one.
+  kAbsent,
+};
+
 struct NodeView {
   std::shared_ptr<const cluster::Placement> placement;  // Null until a map is known.
   std::optional<catalog::ClusterId> cluster_id;
   cluster::ServerReport report;
+  ArchiveUse archive_use = ArchiveUse::kUnknown;
 };
 
 struct EtcdStatus {
@@ -45,6 +54,9 @@ class EtcdAgent {
   // Returns true if it has tried to write the map.
   Expected<bool> restore_map(const NodeView& node, const StoredMap& stored);
   Expected<> publish_report(cluster::ServerReport report);
+  // Fails if the cluster has an archive that `node` would ignore.
+  Expected<> check_archive_use(const NodeView& node, const StoredMap& stored);
+  Expected<> publish_archive_use(const NodeView& node);
   void log_handoff(const cluster::ServerEntry& server) const;
   Expected<> supervise_cluster();
   [[nodiscard]] bool was_paused(TimePoint now) const;

@@ -11,6 +11,7 @@ namespace {
 using cluster::ClusterMap;
 
 constexpr const char* kMapKey = "map";
+constexpr const char* kArchiveKey = "archive";
 constexpr std::string_view kServersPrefix = "servers/";
 constexpr std::string_view kAliveSuffix = "/alive";
 constexpr std::string_view kEpochSuffix = "/epoch";
@@ -147,6 +148,30 @@ Expected<ClusterMap> MapRegistry::change_map(const MapChange& change) {
   }
   return make_error(ErrorCause::kUnavailable, "the cluster map changed during each of {} attempts",
                     kMaxChangeAttemptCount);
+}
+
+Expected<std::string> MapRegistry::read_archive_value() {
+  return client_.read_entries(kArchiveKey).map([](const std::vector<EtcdEntry>& entries) {
+    return !entries.empty() && entries.front().key == kArchiveKey ? entries.front().value : "";
+  });
+}
+
+Expected<> MapRegistry::record_archive(const std::optional<catalog::ClusterId>& cluster_id) {
+  const std::string value = cluster_id ? to_hex(*cluster_id) : "";
+  const Expected<std::string> stored = read_archive_value();
+  HAUL_TRY(stored);
+  return *stored == value ? Expected<>{} : client_.write_entry(kArchiveKey, value, /*lease=*/0);
+}
+
+Expected<> MapRegistry::require_no_archive(const catalog::ClusterId& cluster_id) {
+  const Expected<std::string> stored = read_archive_value();
+  HAUL_TRY(stored);
+  if (*stored != to_hex(cluster_id)) return {};
+  return make_error(ErrorCause::kInvalidArgument,
+                    "the cluster has an archive, but this server has an empty disk and no export "
+                    "target; give it the cluster's [export] table, or give up the archive by "
+                    "deleting the key {:?} below cluster.etcd_prefix",
+                    kArchiveKey);
 }
 
 Expected<> MapRegistry::publish_report(const std::string& name, const cluster::ServerReport& report,

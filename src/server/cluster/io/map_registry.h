@@ -1,6 +1,7 @@
 // The cluster's keys in etcd:
 //
 //   map                    the cluster map as JSON
+//   archive                the cluster id while the cluster has an archive, and otherwise empty
 //   servers/NAME/alive     exists while the server renews a short lease
 //   servers/NAME/epoch     its finished and merged epochs and its stored and free bytes, under a
 //                          lease that lasts for the replacement timeout
@@ -37,6 +38,11 @@ class MapRegistry {
   // Applies `change` to the latest map, again if another change intervenes, and returns the result.
   Expected<cluster::ClusterMap> change_map(const MapChange& change);
 
+  // An empty `cluster_id` records that there is no archive.
+  Expected<> record_archive(const std::optional<catalog::ClusterId>& cluster_id);
+  // Fails with the operator's steps if the cluster has recorded one.
+  Expected<> require_no_archive(const catalog::ClusterId& cluster_id);
+
   // Renews or recreates the server's two keys.
   Expected<> publish_report(const std::string& name, const cluster::ServerReport& report,
                             Duration replacement_timeout);
@@ -47,6 +53,7 @@ class MapRegistry {
     std::optional<std::string> value;
   };
 
+  Expected<std::string> read_archive_value();
   Expected<> refresh_key(LeasedKey& state, const std::string& key, const std::string& value,
                          Duration lifetime);
 

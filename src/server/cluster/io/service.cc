@@ -102,6 +102,7 @@ Expected<> Service::apply_static_map(ServiceConfig& config) {
 
 void Service::start_etcd_agent(const ServiceConfig& config, runtime::EventLoop& loop) {
   replacement_timeout_ = config.replacement_timeout;
+  has_export_target_ = config.has_export_target;
   etcd_agent_ = std::make_unique<EtcdAgent>(
       config.etcd, config.node.name, config.replacement_timeout, get_node_view(),
       [this, &loop](cluster::ClusterMap map) {
@@ -156,6 +157,14 @@ void Service::send_frame(cluster::ServerId recipient, cluster::PeerFrame frame) 
 
 NodeView Service::get_node_view() const {
   NodeView view{node_->get_placement(), node_->get_cluster_id(), node_->get_report()};
+  if (has_export_target_) {
+    view.archive_use = ArchiveUse::kPresent;
+  } else if (!view.placement ||
+             (!node_->lacks_export_target() && node_->get_status().is_uninitialized)) {
+    view.archive_use = ArchiveUse::kUnknown;
+  } else {
+    view.archive_use = node_->lacks_export_target() ? ArchiveUse::kByPeers : ArchiveUse::kAbsent;
+  }
   for (const auto& [peer, refusal] : transport_->get_refusals()) {
     if (runtime::read_clock() - refusal.time < replacement_timeout_) {
       view.report.refused_peers.insert(peer);

@@ -58,6 +58,7 @@ class Service final : private Task {
   std::function<void()> turn_observer_;
   CpuMeter cpu_meter_;
   Duration replacement_timeout_{};
+  bool has_export_target_ = false;
   TimePoint next_report_time_;
   runtime::EventLoop::Registration registration_;
 };

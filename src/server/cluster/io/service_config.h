@@ -19,6 +19,7 @@ struct ServiceConfig {
   // With etcd, a server that is missing for this long has its replicas moved to the others.
   Duration replacement_timeout = 10min;
   std::size_t peer_thread_count = 2;
+  bool has_export_target = false;  // From the [export] table.
 
   [[nodiscard]] bool is_enabled() const { return !map_file.empty() || !etcd.endpoints.empty(); }
 

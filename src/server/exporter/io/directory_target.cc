@@ -39,6 +39,22 @@ Expected<> check_root(const DirectoryConfig& config, const std::filesystem::path
                              (root_status.stx_attributes & STATX_ATTR_MOUNT_ROOT) != 0);
 }
 
+// Blocking. A start without the mount may have left `.haul` in the mount point.
+Expected<> check_plain_root(const DirectoryConfig& config, const std::filesystem::path& root) {
+  struct stat status {};
+  std::error_code error;
+  const std::filesystem::path directory = std::filesystem::canonical(config.directory, error);
+  if (error || ::stat(root.c_str(), &status) != 0) {
+    return make_system_error(ErrorCause::kUnavailable, "cannot resolve export directory {}",
+                             config.directory.native());
+  }
+  return check_boot_mounts("/etc/fstab", directory, status.st_dev).map_error([&](Error failure) {
+    failure.message =
+        fmt::format("export directory {} {}", config.directory.native(), failure.message);
+    return failure;
+  });
+}
+
 // Runs the operations of an ObjectDirectory on worker threads. A multipart upload's id is the key
 // of its temporary file.
 class DirectoryTarget final : public Target, private Task {
@@ -209,7 +225,8 @@ class DirectoryTarget final : public Target, private Task {
   Expected<> check_presence(const std::filesystem::path& root) {
     if (was_external_) return check_mount(root);
     std::error_code error;
-    if (config_.is_trusted || std::filesystem::exists(root / ".haul", error)) return {};
+    if (config_.is_trusted) return {};
+    if (std::filesystem::exists(root / ".haul", error)) return check_plain_root(config_, root);
     return check_mount(root).map_error([&](Error failure) {
       failure.message += fmt::format(
           ", and holds no archive; mount it, or confirm a new archive there with `mkdir {}`",

@@ -1,9 +1,12 @@
 #include "server/exporter/io/mount_table.h"
 
 #include <absl/strings/str_split.h>
+#include <mntent.h>
+#include <sys/stat.h>
 
 #include <algorithm>
 #include <array>
+#include <memory>
 #include <vector>
 
 namespace haul::exporter {
@@ -20,6 +23,15 @@ constexpr std::array kNetworkTypes{"nfs"sv,    "nfs4"sv, "cifs"sv,   "smb3"sv,  
 constexpr std::size_t kRootIndex = 3;
 constexpr std::size_t kMountPointIndex = 4;
 constexpr std::string_view kSeparator = "-";
+
+constexpr int kMaxFstabLineSize = 16 * 1024;
+
+// A bind mount need not change the device.
+bool is_boot_mount(const mntent& entry) {
+  return std::ranges::none_of(std::array{"noauto", "bind", "rbind"}, [&](const char* option) {
+    return ::hasmntopt(&entry, option) != nullptr;
+  });
+}
 
 }  // namespace
 
@@ -46,6 +58,28 @@ Expected<> check_durable_mount(std::string_view mount_table, std::uint64_t mount
   }
   return make_error(ErrorCause::kUnavailable, "has mount_id={}, which is not in the mount table",
                     mount_id);
+}
+
+Expected<> check_boot_mounts(const std::filesystem::path& fstab_path,
+                             const std::filesystem::path& directory, dev_t device) {
+  const std::unique_ptr<FILE, int (*)(FILE*)> table(::setmntent(fstab_path.c_str(), "re"),
+                                                    &::endmntent);
+  std::array<char, kMaxFstabLineSize> line{};
+  mntent entry{};
+  while (table && ::getmntent_r(table.get(), &entry, line.data(), kMaxFstabLineSize) != nullptr) {
+    const std::filesystem::path mount_point =
+        (std::filesystem::path(entry.mnt_dir) / "").lexically_normal().parent_path();
+    struct stat parent {};
+    if (is_boot_mount(entry) && mount_point.is_absolute() && mount_point.has_relative_path() &&
+        (directory / "").native().starts_with((mount_point / "").native()) &&
+        ::stat(mount_point.parent_path().c_str(), &parent) == 0 && parent.st_dev == device) {
+      return make_error(
+          ErrorCause::kUnavailable,
+          "belongs to {}, which is in {} but not mounted; mount it, or remove that line",
+          mount_point.native(), fstab_path.native());
+    }
+  }
+  return {};
 }
 
 }  // namespace haul::exporter

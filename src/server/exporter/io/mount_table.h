@@ -1,7 +1,10 @@
 // Decides from the mount table whether a directory may hold the only copy of an upload.
 #pragma once
 
+#include <sys/types.h>
+
 #include <cstdint>
+#include <filesystem>
 #include <string_view>
 
 #include "base/error.h"
@@ -14,5 +17,11 @@ namespace haul::exporter {
 // directory, as statx(2) reports them. An error's message continues "the directory ...".
 Expected<> check_durable_mount(std::string_view mount_table, std::uint64_t mount_id,
                                bool is_mount_root);
+
+// Blocking. Fails if the file `fstab_path` mounts a file system at or above `directory` at boot,
+// but `device`, that of the opened directory, is the one that holds the mount point. An error's
+// message continues "the directory ...".
+Expected<> check_boot_mounts(const std::filesystem::path& fstab_path,
+                             const std::filesystem::path& directory, dev_t device);
 
 }  // namespace haul::exporter

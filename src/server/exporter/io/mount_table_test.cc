@@ -1,6 +1,10 @@
 #include "server/exporter/io/mount_table.h"
 
 #include <gmock/gmock.h>
+#include <sys/stat.h>
+
+#include "base/file.h"
+#include "base/random.h"
 
 namespace haul::exporter {
 namespace {
@@ -42,6 +46,34 @@ TEST(MountTableTest, RejectsWhatMayBeAnEmptyMountPoint) {
 TEST(MountTableTest, RejectsAnUnknownMount) {
   EXPECT_THAT(find_cause(26, true), HasSubstr("mount_id=26"));
   EXPECT_THAT(find_cause(27, true), HasSubstr("mount_id=27"));
+}
+
+TEST(MountTableTest, RejectsADirectoryWhoseBootMountIsMissing) {
+  const std::filesystem::path root =
+      fmt::format("{}fstab-{}", ::testing::TempDir(), SecureRandom().draw_u64());
+  std::filesystem::create_directory(root);
+  struct stat status {};
+  ASSERT_EQ(::stat(root.c_str(), &status), 0);
+  const auto is_accepted = [&](const char* directory, dev_t device) {
+    return check_boot_mounts(root / "fstab", root / directory, device).has_value();
+  };
+  EXPECT_TRUE(is_accepted("nfs", status.st_dev));
+  ASSERT_TRUE(
+      write_file_atomically(root / "fstab", fmt::format("/dev/vda / ext4 defaults 0 1\n"
+                                                        "/dev/vdb none swap sw 0 0\n"
+                                                        "filer:/a {0}/nfs/ nfs4 nofail 0 0\n"
+                                                        "/dev/vdc {0}/two\\040words xfs defaults\n"
+                                                        "/dev/vdd {0}/manual xfs noauto 0 0\n"
+                                                        "/srv {0}/bound none bind 0 0\n"
+                                                        "#/dev/vde {0}/former xfs defaults 0 0\n",
+                                                        root.native())));
+  for (const char* directory : {"nfs", "nfs/haul", "two words"}) {
+    EXPECT_FALSE(is_accepted(directory, status.st_dev)) << directory;
+    EXPECT_TRUE(is_accepted(directory, status.st_dev + 1)) << directory;
+  }
+  for (const char* directory : {"nfs2", "manual", "bound", "former"})
+    EXPECT_TRUE(is_accepted(directory, status.st_dev)) << directory;
+  std::filesystem::remove_all(root);
 }
 
 }  // namespace
