@@ -85,6 +85,26 @@ TEST_F(AdmissionTest, AWaitingTruckShowsTheServerAsItsLimitAndSendsOnlyHeartbeat
   EXPECT_EQ(get_counters().opened_upload_count, 0U);
 }
 
+TEST_F(AdmissionTest, AWaitingTruckCountsAsBackloggedEverySecondAndFollowsARedirection) {
+  std::size_t backlogged_count = 0;
+  bool should_redirect = false;
+  server_hooks_.find_route = [&](const std::string&, ingest::SessionActivity activity) {
+    backlogged_count += activity == ingest::SessionActivity::kBacklogged ? 1 : 0;
+    if (!should_redirect) return ingest::Route{};
+    const bool is_first_server = servers_[1].server->get_counters().session_count == 0;
+    return ingest::Route{1, {servers_[1].address, servers_[0].address}, is_first_server};
+  };
+  start_server_with_limit(0, 2);
+  enqueue_file("file", 1'000'000);
+  run_until(5s);
+  backlogged_count = 0;
+  run_until(15s);
+  EXPECT_EQ(backlogged_count, 10U);
+  should_redirect = true;
+  run_until(17s);
+  EXPECT_EQ(client_->get_status().server, servers_[1].address);
+}
+
 TEST_F(AdmissionTest, WaitingDoesNotRestartTheDeadline) {
   start_server_with_limit(0);
   enqueue_file("file", 1000);

@@ -172,8 +172,9 @@ struct Route {
 
 enum class SessionActivity : std::uint8_t {
   kIdle,
-  kBusy,     // Ask once a second, since these calls measure the load.
-  kDelayed,  // Asks only for Route::should_stay, at any rate.
+  kBusy,        // Ask once a second, since these calls measure the load.
+  kBacklogged,  // As kBusy, and it waits for admission or has enough bytes left to justify a move.
+  kDelayed,     // Asks only for Route::should_stay, at any rate.
 };
 
 // Thread-safe. It limits the rate of redirections, so deliver each one.

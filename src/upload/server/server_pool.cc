@@ -6,6 +6,9 @@
 namespace haul::upload {
 namespace {
 
+// Fewer bytes arrive sooner than a new connection to another server would deliver them.
+constexpr std::uint64_t kMinBacklogSize = 512 * kKibibyte;
+
 // With fewer, a truck's links would be idle between two files.
 constexpr std::size_t kMinOpenCredit = 2;
 constexpr std::size_t kMaxFinalReplyCount = 32;
@@ -358,6 +361,8 @@ void ServerPool::flush_outputs(TimePoint now) {
     }
     SessionOutput& output = get_output(session.id);
     output.has_handles = session.handle_count > 0;
+    output.is_waiting = get_min_priority() > 0;
+    output.has_backlog = output.is_waiting || count_missing_bytes() >= kMinBacklogSize;
     output.is_striped = sessions_.size() > 1;
     output.storage_wait_time = storage_wait_time_;
     output.pipeline_share = compute_session_share();
@@ -368,6 +373,17 @@ void ServerPool::flush_outputs(TimePoint now) {
   }
   for (SessionOutput& output : std::exchange(outputs_, {})) context_.output_sink(std::move(output));
   is_changed_ = false;
+}
+
+std::uint64_t ServerPool::count_missing_bytes() const {
+  std::uint64_t byte_count = 0;
+  for (const auto& [handle, entry] : entries_) {
+    const ServerUpload& upload = entry->upload;
+    const std::uint64_t size = upload.get_expected_size();
+    // The cap keeps the sum of a truck's sizes from overflowing.
+    byte_count += std::min(size - std::min(size, upload.get_window().prefix_size), kMinBacklogSize);
+  }
+  return byte_count;
 }
 
 void ServerPool::mark_changed() {

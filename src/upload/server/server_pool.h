@@ -124,6 +124,8 @@ class ServerPool final : public std::enable_shared_from_this<ServerPool>,
   void end_writer(Entry& entry, bool should_close);
   void update_activity(bool is_active);
   [[nodiscard]] std::uint32_t compute_open_credit() const;
+  // Of the uploads' expected sizes; at most kMinBacklogSize for each.
+  [[nodiscard]] std::uint64_t count_missing_bytes() const;
   void release_charges();
 
   // In server_pool_admission.cc.

@@ -384,7 +384,9 @@ void ServerSession::handle_output(TimePoint now, const SessionOutput& output) {
   small_message_count_ -=
       std::min(small_message_count_, output.completion_count * kSmallMessagesPerUpload);
   has_handles_ = output.has_handles;
-  had_handles_ |= has_handles_;
+  is_waiting_ = output.is_waiting;
+  has_backlog_ = output.has_backlog;
+  was_busy_ |= is_busy();
   storage_wait_time_ = output.storage_wait_time;
   if (std::exchange(pipeline_share_, output.pipeline_share) != output.pipeline_share) {
     stream_->set_receive_limit(pipeline_share_ ? std::optional(*pipeline_share_ / 2)
@@ -506,15 +508,27 @@ Duration ServerSession::get_avoidable_delay(Duration delay) const {
 }
 
 bool ServerSession::is_idle_route_due(TimePoint now) const {
-  return has_hello_ && !has_ended_ && !has_handles_ && now >= next_route_time_;
+  return has_hello_ && !has_ended_ && !is_busy() && now >= next_route_time_;
+}
+
+std::optional<TimePoint> ServerSession::take_route_timer(TimePoint now) {
+  if (!is_waiting_ || !shard_.hooks.find_route || std::exchange(has_route_timer_, true))
+    return std::nullopt;
+  return now + kRouteInterval;
+}
+
+void ServerSession::handle_route_timer(TimePoint now) {
+  has_route_timer_ = false;
+  send_route(now);
+  mark_ready();
 }
 
 bool ServerSession::send_route(TimePoint now, bool is_redirection_only) {
   if (!shard_.hooks.find_route || now < next_route_time_) return false;
-  ingest::Route route =
-      shard_.hooks.find_route(tls_.get_peer().name, std::exchange(had_handles_, has_handles_)
-                                                        ? ingest::SessionActivity::kBusy
-                                                        : ingest::SessionActivity::kIdle);
+  using enum ingest::SessionActivity;
+  const bool was_busy = std::exchange(was_busy_, is_busy());
+  ingest::Route route = shard_.hooks.find_route(
+      tls_.get_peer().name, !was_busy ? kIdle : (has_backlog_ ? kBacklogged : kBusy));
   if (is_redirection_only && !route.should_redirect) return false;
   // A late turn must not lower the rate of these calls.
   if (next_route_time_ <= now - kRouteInterval) next_route_time_ = now;

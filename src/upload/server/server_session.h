@@ -62,6 +62,10 @@ class ServerSession final : private mptcp::StreamObserver {
   // Ends the session if its truck or certificate is no longer accepted.
   void check_revocation();
   [[nodiscard]] bool is_idle_route_due(TimePoint now) const;
+  // A session that waits for admission has no progress timer, but is part of the server's load.
+  // The owner must call handle_route_timer() at the returned time.
+  std::optional<TimePoint> take_route_timer(TimePoint now);
+  void handle_route_timer(TimePoint now);
   // Returns true if it has queued a redirection.
   bool send_route(TimePoint now, bool is_redirection_only = false);
   // Tells the truck `error` if the handshake is complete.
@@ -75,6 +79,7 @@ class ServerSession final : private mptcp::StreamObserver {
   [[nodiscard]] bool has_ended() const { return has_ended_; }
 
  private:
+  [[nodiscard]] bool is_busy() const { return has_handles_ || is_waiting_; }
   using Inputs = std::vector<SessionInput>;
 
   void handle_stream_event(TimePoint now, mptcp::Stream& stream) override;
@@ -148,7 +153,10 @@ class ServerSession final : private mptcp::StreamObserver {
   bool has_hello_ = false;
   bool has_pool_ = false;
   bool accepts_admission_ = false;
-  bool had_handles_ = false;  // Since the last route.
+  bool was_busy_ = false;  // Since the last route.
+  bool is_waiting_ = false;
+  bool has_backlog_ = false;
+  bool has_route_timer_ = false;
   bool has_handles_ = false;
   bool is_striped_ = false;
   bool is_multipath_ = false;

@@ -62,6 +62,8 @@ struct SessionOutput {
 
   // The present state.
   bool has_handles = false;
+  bool is_waiting = false;                      // The pool waits for admission.
+  bool has_backlog = false;                     // See SessionActivity::kBacklogged.
   bool is_striped = false;                      // The pool has other connections.
   TimePoint storage_wait_time = kNever;         // Since when the pool has waited for its storage.
   std::optional<std::uint32_t> pipeline_share;  // See PipelineLimit.

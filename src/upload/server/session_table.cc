@@ -69,7 +69,8 @@ class SessionTable::Implementation {
     if (!outputs_.empty() || !shard_.ready_sessions.empty()) return TimePoint{};
     TimePoint deadline =
         std::min(get_first_deadline(handshake_timers_), shard_.handshake_slots.get_next_deadline());
-    deadline = std::min(deadline, broadcast_.get_next_deadline());
+    deadline =
+        std::min({deadline, broadcast_.get_next_deadline(), get_first_deadline(route_timers_)});
     for (const auto& [interval, timers] : progress_timers_) {
       deadline = std::min(deadline, get_first_deadline(timers));
     }
@@ -136,6 +137,8 @@ class SessionTable::Implementation {
           {ErrorCause::kTimeout, fmt::format("the TLS handshake did not finish within {} s",
                                              to_seconds(shard_.config.handshake_timeout))});
     }
+    while (ServerSession* session = pop_expired_timer(now, route_timers_))
+      session->handle_route_timer(now);
     for (auto& [interval, timers] : progress_timers_) {
       for (; get_first_deadline(timers) <= now; timers.pop_front()) {
         const auto [deadline, id] = timers.front();
@@ -199,6 +202,8 @@ class SessionTable::Implementation {
     if (const std::optional<Duration> interval = session->take_progress_timer(now)) {
       progress_timers_[*interval].push_back({now + *interval, id});
     }
+    if (const std::optional<TimePoint> deadline = session->take_route_timer(now))
+      route_timers_.push_back({*deadline, id});
     if (session->take_memory_wait()) memory_waiters_.push_back(id);
     limit_unread_replies();
   }
@@ -216,6 +221,7 @@ class SessionTable::Implementation {
   SessionId next_session_id_;
   std::vector<SessionOutput> outputs_;
   TimerQueue handshake_timers_;
+  TimerQueue route_timers_;
   std::map<Duration, TimerQueue> progress_timers_;
   std::deque<SessionId> memory_waiters_;
   TimePoint idle_route_time_;

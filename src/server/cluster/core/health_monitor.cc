@@ -13,6 +13,7 @@ constexpr Duration kOutageSilence = 8s;
 // commit.
 constexpr Duration kOutdatedSilence = 800ms;
 constexpr Duration kLoadAveragingTime = 2s;
+constexpr Duration kBacklogAveragingTime = 1s;  // A backlog's end takes only seconds.
 // Pings to a server that is not in the map end after this long.
 constexpr Duration kUnlistedPeerSilence = 30s;
 constexpr Duration kStoreStallTimeout = 20s;
@@ -66,13 +67,17 @@ void HealthMonitor::check_store() {
 void HealthMonitor::measure_load(Duration elapsed) {
   const double seconds = to_seconds(elapsed);
   const double weight = std::min(seconds / to_seconds(kLoadAveragingTime), 1.0);
-  const std::uint64_t session_seconds = router_.get_busy_session_seconds();
-  const auto new_session_seconds =
-      static_cast<double>(session_seconds - std::exchange(busy_session_seconds_, session_seconds));
-  busy_session_count_ += weight * (new_session_seconds / seconds - busy_session_count_);
+  const SessionCounts totals = router_.get_session_seconds();
+  const SessionCounts previous = std::exchange(session_seconds_, totals);
+  session_counts_.busy += weight * ((totals.busy - previous.busy) / seconds - session_counts_.busy);
+  session_counts_.backlogged +=
+      std::min(seconds / to_seconds(kBacklogAveragingTime), 1.0) *
+      ((totals.backlogged - previous.backlogged) / seconds - session_counts_.backlogged);
   cpu_share_ += weight * (to_seconds(std::exchange(busy_time_, {})) / seconds - cpu_share_);
   ServerHealth& health = context_.condition.health;
-  health.busy_session_count = static_cast<std::uint32_t>(std::lround(busy_session_count_));
+  health.busy_session_count = static_cast<std::uint32_t>(std::lround(session_counts_.busy));
+  health.backlog_session_count =
+      static_cast<std::uint32_t>(std::lround(session_counts_.backlogged));
   health.cpu_percent = static_cast<std::uint32_t>(std::lround(100 * std::min(cpu_share_, 1.0)));
 }
 

@@ -49,10 +49,10 @@ class HealthMonitor {
   TimePoint commit_time_;  // When the store last committed, or had nothing to commit.
   bool is_store_failing_ = false;
   Duration busy_time_{};  // Not yet in cpu_share_.
-  std::uint64_t busy_session_seconds_ = 0;
+  SessionCounts session_seconds_;
   // Moving averages.
   double cpu_share_ = 0;
-  double busy_session_count_ = 0;
+  SessionCounts session_counts_;
   std::deque<Duration> recent_delays_;
 };
 

@@ -11,6 +11,7 @@ using ingest::SessionActivity;
 constexpr std::uint32_t kMaxRedirectionCount = 200;
 // The share of a surplus that moves in one second. The load figures take seconds to follow.
 constexpr double kBalancingGain = 0.25;
+constexpr double kBacklogGain = 0.5;
 constexpr double kMoveDecay = 0.92;  // Per view.
 // The other servers' counts are older, so a rise of this server's must last for this many views.
 constexpr std::size_t kSessionSampleCount = 6;
@@ -25,6 +26,16 @@ std::uint32_t round_count(double count) { return static_cast<std::uint32_t>(std:
 
 }  // namespace
 
+void SessionCounts::add_session(SessionActivity activity) {
+  busy += activity == SessionActivity::kIdle ? 0 : 1;
+  backlogged += activity == SessionActivity::kBacklogged ? 1 : 0;
+}
+
+void SessionCounts::scale(double factor) {
+  busy *= factor;
+  backlogged *= factor;
+}
+
 void Router::set_view(std::shared_ptr<const Placement> placement,
                       std::map<ServerId, KnownHealth> healths) {
   HAUL_CHECK(healths.contains(self_));
@@ -32,11 +43,11 @@ void Router::set_view(std::shared_ptr<const Placement> placement,
   placement_ = std::move(placement);
   healths_ = std::move(healths);
   redirection_budget_ = kMaxRedirectionCount;
-  recent_session_counts_.push_back(healths_.at(self_).busy_session_count);
-  if (recent_session_counts_.size() > kSessionSampleCount) recent_session_counts_.pop_front();
-  departing_count_ *= kMoveDecay;
-  for (auto& [server, count] : arriving_counts_) count *= kMoveDecay;
-  std::erase_if(arriving_counts_, [](const auto& entry) { return entry.second < 0.1; });
+  recent_healths_.push_back(healths_.at(self_));
+  if (recent_healths_.size() > kSessionSampleCount) recent_healths_.pop_front();
+  departing_counts_.scale(kMoveDecay);
+  for (auto& [server, counts] : arriving_counts_) counts.scale(kMoveDecay);
+  std::erase_if(arriving_counts_, [](const auto& entry) { return entry.second.busy < 0.1; });
   update_high_load_servers();
 }
 
@@ -59,15 +70,14 @@ ingest::Route Router::find_route(const std::string& truck, SessionActivity activ
   if (!placement_) return {};
   const ServerList& replicas = placement_->get_replicas(truck).servers;
   if (activity == SessionActivity::kDelayed) return {.should_stay = is_delay_shared(replicas)};
-  const bool is_busy = activity == SessionActivity::kBusy;
-  busy_session_seconds_ += is_busy ? 1 : 0;
+  session_seconds_.add_session(activity);
   ServerList servers = replicas;
   const auto degraded = std::ranges::stable_partition(servers, [&](ServerId server) {
     return std::ranges::none_of(replicas,
                                 std::bind_front(&Router::is_degraded_beside, this, server));
   });
   const std::optional<ServerId> target =
-      take_redirection({servers.begin(), degraded.begin()}, is_busy);
+      take_redirection({servers.begin(), degraded.begin()}, activity);
   std::ranges::stable_partition(servers, [&](ServerId server) { return server == target; });
   ingest::Route route{.map_version = placement_->get_map().version,
                       .should_redirect = target.has_value()};
@@ -78,7 +88,9 @@ ingest::Route Router::find_route(const std::string& truck, SessionActivity activ
   return route;
 }
 
-std::optional<ServerId> Router::take_redirection(const ServerList& candidates, bool is_busy) {
+std::optional<ServerId> Router::take_redirection(const ServerList& candidates,
+                                                 SessionActivity activity) {
+  const bool is_busy = activity != SessionActivity::kIdle;
   if (redirection_budget_ <= (is_busy ? 0 : kMaxRedirectionCount / 2)) return std::nullopt;
   const auto* healthier =
       std::ranges::find_if(candidates, std::bind_front(&Router::is_degraded_beside, this, self_));
@@ -86,24 +98,30 @@ std::optional<ServerId> Router::take_redirection(const ServerList& candidates, b
   if (healthier != candidates.end()) {
     target = *healthier;
   } else if (is_busy) {
-    target = select_less_loaded_server(candidates);
+    target = select_less_loaded_server(candidates, activity == SessionActivity::kBacklogged);
   }
   if (target) {
     --redirection_budget_;
     ++redirection_count_;
-  }
-  if (target && is_busy) {
-    ++departing_count_;
-    ++arriving_counts_[*target];
+    departing_counts_.add_session(activity);
+    arriving_counts_[*target].add_session(activity);
   }
   return target;
 }
 
 // Each busy session asks once a second, so the sum of the surpluses is a number of sessions.
-std::optional<ServerId> Router::select_less_loaded_server(const ServerList& candidates) {
+std::optional<ServerId> Router::select_less_loaded_server(const ServerList& candidates,
+                                                          bool is_backlogged) {
+  const auto count_staying_sessions = [&](std::uint32_t ServerHealth::*field,
+                                          double departing_count) {
+    const std::uint32_t count = std::ranges::min(recent_healths_, {}, field).*field;
+    return count - std::min(count, round_count(departing_count));
+  };
   ServerHealth own = healths_.at(self_);
-  own.busy_session_count = std::ranges::min(recent_session_counts_);
-  own.busy_session_count -= std::min(own.busy_session_count, round_count(departing_count_));
+  own.busy_session_count =
+      count_staying_sessions(&ServerHealth::busy_session_count, departing_counts_.busy);
+  own.backlog_session_count =
+      count_staying_sessions(&ServerHealth::backlog_session_count, departing_counts_.backlogged);
   std::pair<double, ServerId> best;
   for (const ServerId candidate : candidates) {
     const KnownHealth* health = find_health(candidate);
@@ -112,11 +130,14 @@ std::optional<ServerId> Router::select_less_loaded_server(const ServerList& cand
     // The third replica is probably sending it as many.
     if (const auto arriving = arriving_counts_.find(candidate);
         arriving != arriving_counts_.end()) {
-      other.busy_session_count += round_count(2 * arriving->second);
+      other.busy_session_count += round_count(2 * arriving->second.busy);
+      other.backlog_session_count += round_count(2 * arriving->second.backlogged);
     }
-    best = std::max(best, {estimate_surplus(own, other), candidate});
+    best = std::max(best, {kBalancingGain * estimate_surplus(own, other), candidate});
+    if (is_backlogged)
+      best = std::max(best, {kBacklogGain * estimate_backlog_surplus(own, other), candidate});
   }
-  load_redirection_credit_ += kBalancingGain * best.first;
+  load_redirection_credit_ += best.first;
   if (load_redirection_credit_ < 1) return std::nullopt;
   load_redirection_credit_ -= 1;
   return best.second;
@@ -151,9 +172,9 @@ std::uint64_t Router::get_redirection_count() const {
   return redirection_count_;
 }
 
-std::uint64_t Router::get_busy_session_seconds() const {
+SessionCounts Router::get_session_seconds() const {
   const std::scoped_lock lock(mutex_);
-  return busy_session_seconds_;
+  return session_seconds_;
 }
 
 }  // namespace haul::cluster

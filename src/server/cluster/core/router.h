@@ -17,6 +17,14 @@ struct KnownHealth : ServerHealth {
   bool is_silent = false;  // The other fields are then outdated.
 };
 
+struct SessionCounts {
+  double busy = 0;
+  double backlogged = 0;  // Of those.
+
+  void add_session(ingest::SessionActivity activity);
+  void scale(double factor);
+};
+
 // Thread-safe. Every comparison is relative, so an evenly overloaded cluster moves nobody.
 class Router {
  public:
@@ -30,31 +38,33 @@ class Router {
 
   // Totals.
   [[nodiscard]] std::uint64_t get_redirection_count() const;
-  [[nodiscard]] std::uint64_t get_busy_session_seconds() const;
+  [[nodiscard]] SessionCounts get_session_seconds() const;
 
  private:
   void update_high_load_servers();
   [[nodiscard]] const KnownHealth* find_health(ServerId server) const;
   [[nodiscard]] bool is_degraded_beside(ServerId server, ServerId other) const;
   [[nodiscard]] bool is_delay_shared(const ServerList& replicas) const;
-  std::optional<ServerId> take_redirection(const ServerList& candidates, bool is_busy);
-  std::optional<ServerId> select_less_loaded_server(const ServerList& candidates);
+  std::optional<ServerId> take_redirection(const ServerList& candidates,
+                                           ingest::SessionActivity activity);
+  std::optional<ServerId> select_less_loaded_server(const ServerList& candidates,
+                                                    bool is_backlogged);
 
   const ServerId self_;
   mutable std::mutex mutex_;
   std::shared_ptr<const Placement> placement_;
   std::map<ServerId, KnownHealth> healths_;
-  std::deque<std::uint32_t> recent_session_counts_;  // This server's, by view.
+  std::deque<ServerHealth> recent_healths_;  // This server's, by view.
   std::uint64_t view_number_ = 0;
   // The servers that recently had far more busy sessions than the mean, with the view that ends it.
   std::map<ServerId, std::uint64_t> high_load_servers_;
   std::uint32_t redirection_budget_ = 0;
   double load_redirection_credit_ = 0;
   // The busy sessions that have moved, as far as the counts in healths_ do not show it yet.
-  std::map<ServerId, double> arriving_counts_;
-  double departing_count_ = 0;
+  std::map<ServerId, SessionCounts> arriving_counts_;
+  SessionCounts departing_counts_;
   std::uint64_t redirection_count_ = 0;
-  std::uint64_t busy_session_seconds_ = 0;
+  SessionCounts session_seconds_;
 };
 
 }  // namespace haul::cluster

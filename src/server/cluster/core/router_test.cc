@@ -46,6 +46,32 @@ TEST_F(RouterTest, SaturatedServerMovesBusySessionsInProportionToItsSurplus) {
   EXPECT_NEAR(count_redirections(100), 20, 1);
 }
 
+TEST_F(RouterTest, UnsaturatedServerMovesOnlyBackloggedSessionsToAShorterBacklog) {
+  // Followed logs keep most sessions of every server busy.
+  set_healths({.busy_session_count = 3100, .backlog_session_count = 100},
+              {.busy_session_count = 3000});
+  EXPECT_EQ(count_redirections(3000), 0);
+  EXPECT_NEAR(count_redirections(100, SessionActivity::kBacklogged), 37, 5);
+  // Moves end before the other servers have more.
+  EXPECT_LT(count_redirections(1000, SessionActivity::kBacklogged), 15);
+}
+
+TEST_F(RouterTest, BacklogMovesNobodyWithinItsFluctuationOrToASlowerServer) {
+  for (const ServerHealth& other : {ServerHealth{.backlog_session_count = 72},
+                                    {.cpu_percent = 100},
+                                    {.delay_us = 90'000, .peak_delay_us = 90'000},
+                                    {.is_failing = true}}) {
+    set_healths({.backlog_session_count = 100}, other);
+    EXPECT_EQ(count_redirections(1000, SessionActivity::kBacklogged), 0);
+  }
+}
+
+TEST_F(RouterTest, SaturatedServerMovesNobodyToALongerBacklog) {
+  set_healths({.cpu_percent = 100, .busy_session_count = 100, .backlog_session_count = 100},
+              {.cpu_percent = 20, .busy_session_count = 200, .backlog_session_count = 200});
+  EXPECT_EQ(count_redirections(1000, SessionActivity::kBacklogged), 0);
+}
+
 TEST_F(RouterTest, DelayedServerGivesSaturatedOnesItsSessionsGradually) {
   ServerHealth delayed = kSaturated;
   delayed.delay_us = 2'000'000;

@@ -1,6 +1,7 @@
 #include "server/cluster/core/server_health.h"
 
 #include <algorithm>
+#include <cmath>
 
 namespace haul::cluster {
 namespace {
@@ -17,6 +18,9 @@ constexpr std::uint32_t kSessionCountOffset = 4;  // So that small counts have n
 constexpr std::uint32_t kMinSessionSurplus = 3;
 constexpr double kDegradedSurplus = 0.5;
 constexpr double kDelayedSurplus = 0.25;
+// Moves end at this bound, so the other server does not return the sessions.
+constexpr double kBacklogRatio = 1.25;
+constexpr double kBacklogMargin = 4;
 
 // The other's peak counts, since news of a rise that all servers share takes time to arrive.
 bool has_longer_delay(const ServerHealth& server, const ServerHealth& other) {
@@ -36,6 +40,16 @@ bool has_busier_cpu(const ServerHealth& server, const ServerHealth& other, std::
   return server.cpu_percent >= std::max(kSaturatedCpuPercent, other.cpu_percent + margin);
 }
 
+// The square root covers the fluctuation of random arrivals.
+bool has_larger_backlog(const ServerHealth& server, const ServerHealth& other) {
+  const double count = other.backlog_session_count;
+  return server.backlog_session_count > kBacklogRatio * count + std::sqrt(count) + kBacklogMargin;
+}
+
+bool is_clearly_slower(const ServerHealth& server, const ServerHealth& other) {
+  return has_longer_delay(server, other) || has_busier_cpu(server, other, kClearCpuMargin);
+}
+
 }  // namespace
 
 bool ServerHealth::is_saturated() const {
@@ -51,8 +65,8 @@ bool should_evacuate(const ServerHealth& server, const ServerHealth& other) {
 double estimate_surplus(const ServerHealth& server, const ServerHealth& other) {
   if (!server.is_saturated() || other.is_failing) return 0;
   if (has_degraded_delay(server, other)) return kDegradedSurplus;
-  if (server.busy_session_count < kMinSessionSurplus || has_longer_delay(other, server) ||
-      has_busier_cpu(other, server, kClearCpuMargin)) {
+  if (server.busy_session_count < kMinSessionSurplus || is_clearly_slower(other, server) ||
+      has_larger_backlog(other, server)) {
     return 0;
   }
   // While both are fully busy, a difference costs some trucks time, but the cluster no goodput.
@@ -67,6 +81,13 @@ double estimate_surplus(const ServerHealth& server, const ServerHealth& other) {
     return 1 - static_cast<double>(other.cpu_percent) / server.cpu_percent;
   }
   return has_longer_delay(server, other) ? kDelayedSurplus : 0;
+}
+
+double estimate_backlog_surplus(const ServerHealth& server, const ServerHealth& other) {
+  if (other.is_failing || !has_larger_backlog(server, other)) return 0;
+  // A slower server still helps, unless it would have to send the sessions back.
+  if (other.is_saturated() && is_clearly_slower(other, server)) return 0;
+  return 1 - static_cast<double>(other.backlog_session_count) / server.backlog_session_count;
 }
 
 }  // namespace haul::cluster
