@@ -11,6 +11,7 @@
 
 #include "admin/client/client_pool.h"
 #include "admin/client/download.h"
+#include "admin/client/latest_versions.h"
 #include "admin/client/output_directory.h"
 #include "admin/client/output_paths.h"
 #include "admin/client/truck_pages.h"
@@ -30,6 +31,9 @@ constexpr std::size_t kConnectionCount = 16;
 // Each request waits for a sync of the server's access log, which concurrent ones share.
 constexpr std::size_t kSmallFileConnectionCount = 64;
 constexpr std::uint64_t kSmallFileSize = 4 * kMebibyte;
+// Of the names whose latest versions one connection determines in sequence.
+constexpr std::size_t kMinNameBatchSize = 16;
+constexpr std::size_t kMaxNameBatchSize = 500;
 constexpr std::size_t kMaxVersionCount = 5'000'000;
 constexpr std::size_t kMaxNamedTruckCount = 20;
 // So many temporary failures in a row mean that the server is down.
@@ -121,26 +125,36 @@ Expected<> check_truck_names(Client& client, std::set<std::string> trucks) {
 }
 
 // A time range may omit the latest version of a name.
-Expected<std::set<std::size_t>> select_latest_versions(Client& client, const ListRequest& request,
+Expected<std::set<std::size_t>> select_latest_versions(ClientPool& clients,
+                                                       const ListRequest& request,
                                                        const std::vector<CatalogEntry>& entries) {
   std::set<std::size_t> indexes = find_latest_versions(entries);
   if (!request.since && !request.until) return indexes;
-  const std::vector<std::size_t> candidates(indexes.begin(), indexes.end());
-  std::mutex mutex;
-  std::optional<Error> failure;
-  ClientPool(client, kConnectionCount)
-      .run_jobs(candidates.size(), [&](Client& worker, std::size_t job_index) {
-        const upload::VersionKey& key = entries[candidates[job_index]].key;
-        std::unique_lock lock(mutex);
-        if (failure) return;
-        lock.unlock();
-        const Expected<CatalogEntry> latest = worker.find_version({{key.truck, key.name}});
-        lock.lock();
-        if (!latest || latest->key != key) indexes.erase(candidates[job_index]);
-        // A name whose latest version is lost or damaged must not stop the other downloads.
-        if (!latest && latest.error().is_temporary()) failure = latest.error();
-      });
-  if (failure) return make_unexpected(*failure);
+  const std::size_t batch_size =
+      std::clamp(indexes.size() / kSmallFileConnectionCount, kMinNameBatchSize, kMaxNameBatchSize);
+  std::vector<std::vector<const CatalogEntry*>> batches;
+  for (const std::size_t index : indexes) {
+    if (batches.empty() || batches.back().size() == batch_size ||
+        batches.back().back()->key.truck != entries[index].key.truck)
+      batches.emplace_back();
+    batches.back().push_back(&entries[index]);
+  }
+  std::vector<Expected<std::vector<bool>>> results(batches.size());
+  std::atomic<bool> has_failed = false;
+  clients.run_jobs(batches.size(), [&](Client& worker, std::size_t index) {
+    if (has_failed) return;
+    results[index] = check_latest_versions({std::bind_front(&Client::list_versions, &worker),
+                                            std::bind_front(&Client::find_version, &worker)},
+                                           batches[index]);
+    if (!results[index]) has_failed = true;
+  });
+  for (std::size_t batch_index = 0; batch_index < batches.size(); ++batch_index) {
+    const Expected<std::vector<bool>>& is_latest = results[batch_index];
+    HAUL_TRY(is_latest);
+    for (std::size_t index = 0; index < is_latest->size(); ++index) {
+      if (!(*is_latest)[index]) indexes.erase(batches[batch_index][index] - entries.data());
+    }
+  }
   return indexes;
 }
 
@@ -280,20 +294,21 @@ Expected<> download_versions(Client& client, const BulkDownload& download,
   if (!selection->empty_trucks.empty())
     fmt::print(stderr, "warning: no saved file of {} matches\n",
                format_truck_names(selection->empty_trucks));
-  const auto latest_indexes = select_latest_versions(client, download.selection, entries);
+  const auto large_count = std::ranges::count_if(
+      entries, [](const CatalogEntry& entry) { return entry.committed_offset > kSmallFileSize; });
+  // Each large file holds two ranges in memory.
+  ClientPool clients(client, std::cmp_less(large_count, kConnectionCount)
+                                 ? kSmallFileConnectionCount
+                                 : kConnectionCount);
+  const auto latest_indexes = select_latest_versions(clients, download.selection, entries);
   HAUL_TRY(latest_indexes);
   const std::vector<std::string> paths = assign_output_paths(entries, *latest_indexes);
   Expected<OutputDirectory> directory = OutputDirectory::open(download.output_directory);
   HAUL_TRY(directory);
   Downloader downloader(*directory, entries);
-  const auto large_count = std::ranges::count_if(
-      entries, [](const CatalogEntry& entry) { return entry.committed_offset > kSmallFileSize; });
-  // Each large file holds two ranges in memory.
-  ClientPool(client, std::cmp_less(large_count, kConnectionCount) ? kSmallFileConnectionCount
-                                                                  : kConnectionCount)
-      .run_jobs(paths.size(), [&](Client& worker, std::size_t index) {
-        downloader.download_entry(worker, entries[index], paths[index]);
-      });
+  clients.run_jobs(paths.size(), [&](Client& worker, std::size_t index) {
+    downloader.download_entry(worker, entries[index], paths[index]);
+  });
   HAUL_TRY(downloader.finish(write));
   return name_check;
 }

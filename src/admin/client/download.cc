@@ -44,13 +44,16 @@ Expected<> fetch_bytes(Client& client, const CatalogEntry& entry, std::uint64_t 
   std::deque<Client> other_clients;
   std::deque<std::future<Expected<std::string>>> ranges;
   std::size_t started_count = 0;
+  // A single range overlaps nothing, and a thread costs half as much as its request.
+  const std::launch policy =
+      offset + kRangeSize < entry.committed_offset ? std::launch::async : std::launch::deferred;
   const auto start_range = [&] {
     if (offset >= entry.committed_offset) return;
     const server::ByteRange range{offset, std::min(offset + kRangeSize, entry.committed_offset)};
     offset = range.end;
     const std::size_t index = started_count++ % connection_count;
     if (index > other_clients.size()) other_clients.push_back(client);
-    ranges.push_back(std::async(std::launch::async, fetch_range,
+    ranges.push_back(std::async(policy, fetch_range,
                                 std::ref(index == 0 ? client : other_clients[index - 1]), entry.key,
                                 range, is_seal_compared));
   };
