@@ -78,6 +78,7 @@ void FirstSubflowRace::handle_reply(TimePoint now, const Route& route,
       Path& path = paths_.get_paths()[index];
       if (answer->is_refusal) return handle_refusal(now, path);
       CandidatePtr candidate = make_candidate(now, path, kind, *answer, segment);
+      path.record_handshake_rtt(answer->parameters.handshake_rtt);
       if (candidate->cause) paths_.record_failure(now, path, CloseCause::kStripsOptions);
       if (is_decided()) return refuse_candidate(*candidate);
       if (candidate->remote_key) return establish_connection(now, std::move(candidate));

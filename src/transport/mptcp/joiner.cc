@@ -128,6 +128,7 @@ void Joiner::handle_syn_ack(TimePoint now, Path& path, const HandshakeAnswer& an
     wire::Segment reset = tcp::make_reset_reply(segment);
     reset.options.mp_tcp_reset = {.reason = wire::ResetReason::kMptcpError};
     context_.enqueue_control_segment(answer.identity.route, reset);
+    path.record_handshake_rtt(answer.parameters.handshake_rtt);
     paths_.record_failure(now, path, option ? CloseCause::kFailed : CloseCause::kStripsOptions);
     if (has_lost_first_subflow(connection_)) record_refusal(StreamFailure::kReset);
     return;

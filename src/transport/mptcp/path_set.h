@@ -17,6 +17,10 @@ struct Path {
   [[nodiscard]] bool carries(const Subflow& subflow) const {
     return !subflow.has_ended() && subflow.identity.route.interface_id == interface.id;
   }
+  // A path that cannot join has no other sample.
+  void record_handshake_rtt(Duration rtt) {
+    if (history.min_rtt == 0s || rtt < history.min_rtt) history.min_rtt = rtt;
+  }
 
   std::size_t index = 0;  // In the set, from which no path is removed.
   NetworkInterface interface;

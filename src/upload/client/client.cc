@@ -4,6 +4,7 @@
 #include <map>
 
 #include "upload/client/admission_state.h"
+#include "upload/client/link_demand.h"
 #include "upload/client/report_sender.h"
 #include "upload/client/reservation.h"
 #include "upload/client/sender.h"
@@ -184,6 +185,15 @@ class Client::Implementation final : private Task, private mptcp::StreamObserver
            uploads.begin()->first.get_link_priority() > uploads.rbegin()->first.get_link_priority();
   }
 
+  [[nodiscard]] bool is_link_limited() const {
+    return !admission_.is_waiting() && sender_.get_scheduler().has_unsent_bytes(1) &&
+           std::ranges::any_of(pool_.get_connections(), [this](const Connection* connection) {
+             const SendLimit limit = sender_.get_scheduler().get_limit(connection->get_id());
+             return !connection->is_blocked() &&
+                    (limit == SendLimit::kNetwork || limit == SendLimit::kProxy);
+           });
+  }
+
   void supervise_pool(TimePoint now) {
     const bool is_busy = !queue_.get_pending_uploads().empty() || !reservations_.empty();
     if (is_busy != std::exchange(was_busy_, is_busy)) {
@@ -198,6 +208,8 @@ class Client::Implementation final : private Task, private mptcp::StreamObserver
     pool_.set_probe_interval(is_final ? kFinalProbeInterval : kProbeInterval);
     pool_.set_overtaking_upload(has_overtaking_upload());
     update_admission(now);
+    pool_.set_link_demand(
+        link_demand_.update_demand(now, queue_, pool_.is_welcomed(), is_link_limited()));
     pool_.supervise_connections(now, is_busy && !admission_.is_waiting());
     if (const std::optional<Error> refusal = pool_.take_refusal()) {
       queue_.fail_pending_uploads(*refusal);
@@ -266,6 +278,7 @@ class Client::Implementation final : private Task, private mptcp::StreamObserver
   ConnectionPool pool_;
   Sender sender_;
   AdmissionState admission_;
+  LinkDemand link_demand_;
   std::map<std::string, PendingReservation> reservations_;  // By name.
   ClientDriver::Timer timer_;
   ReportSender reports_{driver_.get_endpoint(), [this] { return get_status(); }};

@@ -31,6 +31,53 @@ class ClientPathTest : public UploadFixture {
   }
 };
 
+// The pool is idle on a multipath link, beside a link that strips options.
+class DeferredLinkTest : public ClientPathTest {
+ protected:
+  void connect_pool(double rate_mbit, Duration stripped_rtt = 60ms) {
+    client_config_.idle_timeout.reset();
+    start_hosts({make_path(rate_mbit, 50ms), make_path(20, stripped_rtt, {kStrip})});
+    run_until(5s);
+    ASSERT_EQ(get_counters().opened_connection_count, 1U);
+  }
+};
+
+TEST_F(DeferredLinkTest, SmallFilesOpenNoPlainConnection) {
+  connect_pool(20);
+  enqueue_file("first", 100'000);
+  enqueue_file("second", 10'000);
+  expect_all_saved();
+  EXPECT_EQ(get_counters().opened_connection_count, 1U);
+}
+
+TEST_F(DeferredLinkTest, ALargeFileUsesTheStrippedLink) {
+  connect_pool(20);
+  enqueue_file("clip", 5'000'000);
+  expect_all_saved();
+  EXPECT_GT(get_sent_bytes(1), 1'500'000U);
+}
+
+TEST_F(DeferredLinkTest, ASmallFileUsesTheStrippedLinkIfTheOtherIsSlow) {
+  connect_pool(0.2);
+  enqueue_file("file", 200'000);  // 8 s on the first link.
+  expect_all_saved();
+  EXPECT_LT(get_time(), 7s);
+}
+
+TEST_F(DeferredLinkTest, ASmallFileSurvivesTheLossOfTheMultipathLink) {
+  connect_pool(20, 140ms);
+  network_->add_outage(0, {5050ms});
+  enqueue_file("file", 100'000);
+  ASSERT_TRUE(run_until(7s, [this] { return !find_events(EventKind::kCompleted).empty(); }));
+}
+
+TEST_F(DeferredLinkTest, ALinkThatIsTooLongForAFailoverConnectsAtOnce) {
+  connect_pool(20, 300ms);
+  enqueue_file("file", 10'000);
+  run_until(5010ms);
+  EXPECT_EQ(get_counters().opened_connection_count, 2U);
+}
+
 // The connection holds megabytes of "clip" when its fast path fails.
 class BacklogFailoverTest : public ClientPathTest {
  protected:

@@ -39,6 +39,9 @@ class ConnectionPool {
   void set_probe_interval(Duration interval) { context_.probe_interval = interval; }
   // A pending upload is more urgent than another, whose written bytes may delay it.
   void set_overtaking_upload(bool has_upload) { context_.has_overtaking_upload = has_upload; }
+  // Unless `needs_every_link`, a short link that cannot join gets its connection only once the
+  // others fail.
+  void set_link_demand(bool needs_every_link) { context_.needs_every_link = needs_every_link; }
 
   std::vector<ReceivedMessage> receive_messages(TimePoint now);
   // Opens and closes connections. Unless `is_busy`, one that works is enough.

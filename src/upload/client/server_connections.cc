@@ -19,6 +19,8 @@ constexpr ExponentialBackoff kMultipathBackoff{.first_delay = 15s, .max_delay = 
 constexpr Duration kSpareLifetime = 1200ms;
 // Up to this RTT, a stall and new handshakes fit into the 2 s failover limit.
 constexpr Duration kMaxSpareReplacementRtt = 250ms;
+// Up to this RTT, they also leave time for a retransmission.
+constexpr Duration kMaxDeferredLinkRtt = 150ms;
 constexpr Duration kIsolationTime = 1min;
 constexpr std::size_t kMaxLinkConnectionCount = 3;
 // Written bytes cannot be withdrawn. A connection whose rate has collapsed is replaced if an urgent
@@ -74,7 +76,7 @@ void ServerConnections::supervise_connections(TimePoint now, bool is_busy) {
 
   close_superseded_connections(now);
   open_multipath_connection(now, is_busy);
-  const bool needs_every_link = is_busy || is_stalled(now);
+  const bool has_stalled = is_stalled(now);
   for (Link& link : links_) {
     if (std::ranges::any_of(members_, [&](const Member& member) {
           return covers_link(now, member, link) && (member.link_id || !link.is_long || !is_busy);
@@ -82,7 +84,7 @@ void ServerConnections::supervise_connections(TimePoint now, bool is_busy) {
       link.covered_time = now;
       if (now - link.attempt_time >= kHandshakeTimeout) link.attempt_count = 0;
     } else if (context_.is_backing_off ? is_stalled(now - kQueuedHandshakeTimeout * members_.size())
-                                       : needs_every_link) {
+                                       : has_stalled || (is_busy && !can_defer_link(now, link))) {
       open_plain_connection(now, link);
     }
   }
@@ -95,6 +97,17 @@ bool ServerConnections::is_stalled(TimePoint time) const {
            (connection.is_welcomed() ||
             (context_.is_backing_off && member.link_id && !connection.is_handshake_queued()));
   });
+}
+
+bool ServerConnections::can_defer_link(TimePoint now, const Link& link) const {
+  return !context_.needs_every_link && link.min_rtt > 0s && link.min_rtt <= kMaxDeferredLinkRtt &&
+         std::ranges::any_of(members_, [&](const Member& member) {
+           const Connection& connection = *member.connection;
+           const ConnectionState state = connection.get_state(now);
+           // Before the welcome, a proxy may have answered for a dead server.
+           return (connection.is_welcomed() || !state.may_have_proxy) && !state.is_stalled &&
+                  !state.has_no_path && !state.is_backup && state.min_rtt <= kMaxDeferredLinkRtt;
+         });
 }
 
 void ServerConnections::update_links(TimePoint now) {
@@ -321,7 +334,7 @@ void ServerConnections::open_multipath_connection(TimePoint now, bool is_busy) {
   if (context_.is_backing_off && !members_.empty() && !is_welcomed()) return;
   if (!links_.empty() && !has_racing_link(now)) {
     // A plain connection never learns that its link would now pass the options.
-    if (!is_busy) return;
+    if (!is_busy || (!context_.needs_every_link && is_working(now))) return;
     for (Link& link : links_) link.strips_options = false;
     if (!has_racing_link(now)) return;
   }

@@ -25,6 +25,7 @@ struct ConnectionContext {
   std::size_t server_count = 0;           // That the pool tries at once if none answers.
   bool is_backing_off = false;            // See PoolConfig::backs_off_while_idle.
   bool has_overtaking_upload = false;     // A pending upload is more urgent than another.
+  bool needs_every_link = true;           // While it is busy.
   bool has_authenticated_server = false;  // At any time.
 };
 
@@ -92,6 +93,8 @@ class ServerConnections {
 
   // Only a connection on another link can help.
   [[nodiscard]] bool is_stalled(TimePoint time) const;
+  // The other connections suffice, and one on `link` would still be in time if they failed.
+  [[nodiscard]] bool can_defer_link(TimePoint now, const Link& link) const;
   void update_links(TimePoint now);
   // 0 if unknown.
   [[nodiscard]] Duration find_min_rtt(const Link& link) const;
