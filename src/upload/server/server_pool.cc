@@ -7,7 +7,7 @@ namespace haul::upload {
 namespace {
 
 // Fewer bytes arrive sooner than a new connection to another server would deliver them.
-constexpr std::uint64_t kMinBacklogSize = 512 * kKibibyte;
+constexpr std::uint64_t kMinBacklogSize = 128 * kKibibyte;
 
 // With fewer, a truck's links would be idle between two files.
 constexpr std::size_t kMinOpenCredit = 2;
@@ -354,15 +354,20 @@ void ServerPool::flush_outputs(TimePoint now) {
   const bool is_waiting = std::ranges::any_of(
       entries_, [](const auto& entry) { return entry.second->upload.is_waiting_for_storage(); });
   storage_wait_time_ = is_waiting ? std::min(storage_wait_time_, now) : kNever;
+  const bool is_pool_backlogged =
+      get_min_priority() > 0 || count_missing_bytes() >= kMinBacklogSize;
   for (Session& session : sessions_) {
+    // A pool moves as a whole, so it counts once, on the session that is likeliest to be alive.
+    const bool has_backlog = is_pool_backlogged && &session == &sessions_.back();
+    const bool is_backlog_changed = std::exchange(session.has_backlog, has_backlog) != has_backlog;
     if (std::exchange(session.storage_wait_time, storage_wait_time_) == storage_wait_time_ &&
+        !is_backlog_changed &&
         std::ranges::count(outputs_, session.id, &SessionOutput::session_id) == 0) {
       continue;
     }
     SessionOutput& output = get_output(session.id);
     output.has_handles = session.handle_count > 0;
-    output.is_waiting = get_min_priority() > 0;
-    output.has_backlog = output.is_waiting || count_missing_bytes() >= kMinBacklogSize;
+    output.has_backlog = has_backlog;
     output.is_striped = sessions_.size() > 1;
     output.storage_wait_time = storage_wait_time_;
     output.pipeline_share = compute_session_share();

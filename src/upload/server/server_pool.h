@@ -96,6 +96,7 @@ class ServerPool final : public std::enable_shared_from_this<ServerPool>,
     std::uint32_t open_credit = kInitialOpenCredit;
     std::uint32_t min_priority = 0;
     TimePoint storage_wait_time = kNever;
+    bool has_backlog = false;
   };
   struct Entry {
     ServerUpload upload;

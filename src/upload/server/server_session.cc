@@ -384,7 +384,6 @@ void ServerSession::handle_output(TimePoint now, const SessionOutput& output) {
   small_message_count_ -=
       std::min(small_message_count_, output.completion_count * kSmallMessagesPerUpload);
   has_handles_ = output.has_handles;
-  is_waiting_ = output.is_waiting;
   has_backlog_ = output.has_backlog;
   was_busy_ |= is_busy();
   storage_wait_time_ = output.storage_wait_time;
@@ -512,7 +511,7 @@ bool ServerSession::is_idle_route_due(TimePoint now) const {
 }
 
 std::optional<TimePoint> ServerSession::take_route_timer(TimePoint now) {
-  if (!is_waiting_ || !shard_.hooks.find_route || std::exchange(has_route_timer_, true))
+  if (!has_backlog_ || !shard_.hooks.find_route || std::exchange(has_route_timer_, true))
     return std::nullopt;
   return now + kRouteInterval;
 }

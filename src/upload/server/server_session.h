@@ -62,7 +62,7 @@ class ServerSession final : private mptcp::StreamObserver {
   // Ends the session if its truck or certificate is no longer accepted.
   void check_revocation();
   [[nodiscard]] bool is_idle_route_due(TimePoint now) const;
-  // A session that waits for admission has no progress timer, but is part of the server's load.
+  // A backlog is part of the server's load, also while the session waits or withholds its progress.
   // The owner must call handle_route_timer() at the returned time.
   std::optional<TimePoint> take_route_timer(TimePoint now);
   void handle_route_timer(TimePoint now);
@@ -79,7 +79,7 @@ class ServerSession final : private mptcp::StreamObserver {
   [[nodiscard]] bool has_ended() const { return has_ended_; }
 
  private:
-  [[nodiscard]] bool is_busy() const { return has_handles_ || is_waiting_; }
+  [[nodiscard]] bool is_busy() const { return has_handles_ || has_backlog_; }
   using Inputs = std::vector<SessionInput>;
 
   void handle_stream_event(TimePoint now, mptcp::Stream& stream) override;
@@ -154,7 +154,6 @@ class ServerSession final : private mptcp::StreamObserver {
   bool has_pool_ = false;
   bool accepts_admission_ = false;
   bool was_busy_ = false;  // Since the last route.
-  bool is_waiting_ = false;
   bool has_backlog_ = false;
   bool has_route_timer_ = false;
   bool has_handles_ = false;

@@ -62,7 +62,6 @@ struct SessionOutput {
 
   // The present state.
   bool has_handles = false;
-  bool is_waiting = false;                      // The pool waits for admission.
   bool has_backlog = false;                     // See SessionActivity::kBacklogged.
   bool is_striped = false;                      // The pool has other connections.
   TimePoint storage_wait_time = kNever;         // Since when the pool has waited for its storage.

@@ -73,11 +73,16 @@ void HealthMonitor::measure_load(Duration elapsed) {
   session_counts_.backlogged +=
       std::min(seconds / to_seconds(kBacklogAveragingTime), 1.0) *
       ((totals.backlogged - previous.backlogged) / seconds - session_counts_.backlogged);
+  const std::uint64_t byte_count = context_.counters.committed_byte_count;
+  const auto new_byte_count =
+      static_cast<double>(byte_count - std::exchange(committed_byte_count_, byte_count));
+  entry_bytes_per_second_ += weight * (new_byte_count / seconds - entry_bytes_per_second_);
   cpu_share_ += weight * (to_seconds(std::exchange(busy_time_, {})) / seconds - cpu_share_);
   ServerHealth& health = context_.condition.health;
   health.busy_session_count = static_cast<std::uint32_t>(std::lround(session_counts_.busy));
   health.backlog_session_count =
       static_cast<std::uint32_t>(std::lround(session_counts_.backlogged));
+  health.entry_bytes_per_second = static_cast<std::uint64_t>(entry_bytes_per_second_);
   health.cpu_percent = static_cast<std::uint32_t>(std::lround(100 * std::min(cpu_share_, 1.0)));
 }
 
@@ -206,6 +211,7 @@ void HealthMonitor::describe_health(NodeStatus& status) const {
     status.unready_cause = describe_minority(*context_.placement, *this);
   }
   status.delay_us = context_.condition.health.delay_us;
+  status.backlog_truck_count = context_.condition.health.backlog_session_count;
   status.unreachable_server_count = context_.placement ? count_down_members() : 0;
   if (status.unreachable_server_count < 2) return;
   const std::set<ServerId> down_peers = list_down_peers(kDownSilence);

@@ -50,9 +50,11 @@ class HealthMonitor {
   bool is_store_failing_ = false;
   Duration busy_time_{};  // Not yet in cpu_share_.
   SessionCounts session_seconds_;
+  std::uint64_t committed_byte_count_ = 0;
   // Moving averages.
   double cpu_share_ = 0;
   SessionCounts session_counts_;
+  double entry_bytes_per_second_ = 0;
   std::deque<Duration> recent_delays_;
 };
 

@@ -98,7 +98,8 @@ struct NodeStatus {
   std::vector<std::string> unreachable_servers;  // Only if there are two or more.
   // Of the cluster's partitions, those that cannot commit without them.
   std::uint64_t unavailable_partition_count = 0;
-  std::uint64_t delay_us = 0;     // See ServerHealth.
+  std::uint64_t delay_us = 0;  // See ServerHealth.
+  std::uint64_t backlog_truck_count = 0;
   bool is_uninitialized = false;  // See NodeMetadata.
   bool has_lost_data = false;     // See IndexRestoration.
 

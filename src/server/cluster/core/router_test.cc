@@ -57,13 +57,26 @@ TEST_F(RouterTest, UnsaturatedServerMovesOnlyBackloggedSessionsToAShorterBacklog
 }
 
 TEST_F(RouterTest, BacklogMovesNobodyWithinItsFluctuationOrToASlowerServer) {
-  for (const ServerHealth& other : {ServerHealth{.backlog_session_count = 72},
+  for (const ServerHealth& other : {ServerHealth{.backlog_session_count = 60},
                                     {.cpu_percent = 100},
                                     {.delay_us = 90'000, .peak_delay_us = 90'000},
                                     {.is_failing = true}}) {
     set_healths({.backlog_session_count = 100}, other);
     EXPECT_EQ(count_redirections(1000, SessionActivity::kBacklogged), 0);
   }
+}
+
+TEST_F(RouterTest, BacklogsCountByTheRatesOfTheirServers) {
+  const auto count_moves = [&](std::uint64_t own_rate, std::uint32_t other_count,
+                               std::uint64_t other_rate) {
+    set_healths({.backlog_session_count = 1000, .entry_bytes_per_second = own_rate},
+                {.backlog_session_count = other_count, .entry_bytes_per_second = other_rate});
+    return count_redirections(100, SessionActivity::kBacklogged);
+  };
+  EXPECT_EQ(count_moves(80'000'000, 500, 5'000'000), 0);
+  EXPECT_GT(count_moves(5'000'000, 1000, 80'000'000), 30);
+  // An idle server has no rate.
+  EXPECT_GT(count_moves(80'000'000, 0, 0), 30);
 }
 
 TEST_F(RouterTest, SaturatedServerMovesNobodyToALongerBacklog) {

@@ -19,8 +19,10 @@ constexpr std::uint32_t kMinSessionSurplus = 3;
 constexpr double kDegradedSurplus = 0.5;
 constexpr double kDelayedSurplus = 0.25;
 // Moves end at this bound, so the other server does not return the sessions.
-constexpr double kBacklogRatio = 1.25;
+constexpr double kBacklogRatio = 1.5;
 constexpr double kBacklogMargin = 4;
+constexpr double kShortBacklogRatio = 8;
+constexpr std::uint64_t kRateOffset = 100'000;  // So that small rates have no large ratio.
 
 // The other's peak counts, since news of a rise that all servers share takes time to arrive.
 bool has_longer_delay(const ServerHealth& server, const ServerHealth& other) {
@@ -40,9 +42,19 @@ bool has_busier_cpu(const ServerHealth& server, const ServerHealth& other, std::
   return server.cpu_percent >= std::max(kSaturatedCpuPercent, other.cpu_percent + margin);
 }
 
+// The other's backlog in sessions of `server`. The rates fluctuate, so their ratio counts by its
+// square root. A short backlog may not fill the other server, whose rate then says nothing.
+double scale_backlog(const ServerHealth& server, const ServerHealth& other) {
+  const double rate_ratio = static_cast<double>(server.entry_bytes_per_second + kRateOffset) /
+                            static_cast<double>(other.entry_bytes_per_second + kRateOffset);
+  const bool is_short =
+      other.backlog_session_count * kShortBacklogRatio < server.backlog_session_count;
+  return other.backlog_session_count * std::sqrt(is_short ? std::min(rate_ratio, 1.0) : rate_ratio);
+}
+
 // The square root covers the fluctuation of random arrivals.
 bool has_larger_backlog(const ServerHealth& server, const ServerHealth& other) {
-  const double count = other.backlog_session_count;
+  const double count = scale_backlog(server, other);
   return server.backlog_session_count > kBacklogRatio * count + std::sqrt(count) + kBacklogMargin;
 }
 
@@ -87,7 +99,7 @@ double estimate_backlog_surplus(const ServerHealth& server, const ServerHealth& 
   if (other.is_failing || !has_larger_backlog(server, other)) return 0;
   // A slower server still helps, unless it would have to send the sessions back.
   if (other.is_saturated() && is_clearly_slower(other, server)) return 0;
-  return 1 - static_cast<double>(other.backlog_session_count) / server.backlog_session_count;
+  return 1 - scale_backlog(server, other) / server.backlog_session_count;
 }
 
 }  // namespace haul::cluster

@@ -12,12 +12,13 @@ struct ServerHealth {
   std::uint32_t peak_delay_us = 0;  // Includes a rise that has not lasted yet.
   std::uint32_t cpu_percent = 0;    // Of its busiest thread.
   std::uint32_t busy_session_count = 0;
-  std::uint32_t backlog_session_count = 0;  // Of those; see SessionActivity::kBacklogged.
+  std::uint32_t backlog_session_count = 0;   // Of those; see SessionActivity::kBacklogged.
+  std::uint64_t entry_bytes_per_second = 0;  // That it commits as the entry server.
 
   // Its CPU or its network.
   [[nodiscard]] bool is_saturated() const;
   HAUL_FIELDS(is_failing, delay_us, peak_delay_us, cpu_percent, busy_session_count,
-              backlog_session_count)
+              backlog_session_count, entry_bytes_per_second)
 };
 
 // True if all sessions of `server` should move to `other` at once.
