@@ -31,9 +31,10 @@ A request that a replica has sent to the archive cannot be recalled. If the inte
 | Intent without a manifest | Late request | State |
 |---|---|---|
 | The version is not exported | The tombstone's manifest, which the next archive check merges | Fixed |
+| It has chunks, or its running export may be locked | The DELETE of a chunk or of the object | Fixed |
 | The archive is full | The object's DELETE | Open; `FullArchiveScheduleTest` is an expected failure |
 
-In both, the disks and the archive are exactly as in a run without the removal, so `hold add` must succeed. Only the executor can prevent the loss, by leaving a trace before it sends the request.
+In each, the disks and the archive are exactly as in a run without the removal, so `hold add` must succeed. Only the executor can prevent the loss, by leaving a trace before it sends the request.
 
 **In a full archive** it can write none. Either `remove` frees nothing there, although the manual promises that it does, or `hold add` copies every held version after any restart that could be a restore.
 A marker that the executor deletes first would tell it when to copy, but nothing shows when that marker may be written again.
@@ -44,6 +45,10 @@ The purge, the checkpoint, the export and the events all use `ManifestWriter`, s
 
 Ending a dead writer's stream by a conditional PUT of its next number was rejected: a manifest's key ends with its hash, and a stream's first manifest is unknown.
 
-**Not covered:** a late DELETE of chunks, or of a lockable object without a manifest, since those precede every manifest; and a writer that survives the restore, which only a paused replica that was replaced does.
+**Chunks and lockable objects** are deleted before the tombstone's manifest, so their intents now take the path of an exported version, with a manifest for each step. Without that, `LateObjectDeleteScheduleTest` lost the held
+version, and `LateChunkDeleteScheduleTest` its chunks. Such a removal costs two or three more manifests, and one of a version with chunks waits while the archive is down. Deleting the chunks after the tombstone's manifest would avoid
+that wait, but the sweeps and the scrub delete them too, and know nothing of manifests.
+
+**Not covered:** a writer that survives the restore, which only a paused replica that was replaced does.
 
 `PolicyChecker` misses the first loss, since it merges all states that it has seen and so already has the tombstone. That test reads the version instead. Random seeds restore no disks during a deletion.

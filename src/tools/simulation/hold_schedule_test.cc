@@ -11,12 +11,14 @@ using testing::IsEmpty;
 
 class HoldScheduleTest : public ClusterFixture {
  protected:
-  explicit HoldScheduleTest(bool has_locks = false)
+  explicit HoldScheduleTest(bool has_locks = false,
+                            std::optional<catalog::ChunkLimits> chunk_limits = {})
       : ClusterFixture({.member_count = 4,
                         .skips_time = true,
                         .has_archive = true,
                         .evicts = true,
-                        .archive_features = {.has_locks = has_locks}}) {}
+                        .archive_features = {.has_locks = has_locks},
+                        .chunk_limits = chunk_limits}) {}
 
   void SetUp() override {
     ClusterFixture::SetUp();
@@ -220,6 +222,63 @@ TEST_P(LateManifestScheduleTest, HoldEitherProtectsOrReportsTheVersion) {
   for (const std::size_t index : {first_, second_, third_, fourth_})
     restart_server(index, CrashKind::kPowerLoss);
   expect_result(result);
+}
+
+// The version has no manifest, and its first DELETE precedes that of the tombstone.
+class LateDeleteScheduleTest : public UnarchivedIntentScheduleTest {
+ protected:
+  using UnarchivedIntentScheduleTest::UnarchivedIntentScheduleTest;
+
+  std::optional<catalog::HoldResult> hold_during_delete(const SeededFile& file) {
+    const SimulatedCluster::Backup backup = cluster_.back_up_all_disks();
+    const std::size_t held_count = archive_.get_held_request_count();
+    archive_.get_conditions().holds_deletes = true;
+    cluster_.get_operator().remove_files(cluster_.get_server(first_), {make_filter(file)});
+    EXPECT_TRUE(
+        cluster_.run_until(30s, [&] { return archive_.get_held_request_count() > held_count; }));
+    archive_.get_conditions() = {};
+    cluster_.restore_all_disks(backup, /*uses_old_hosts=*/true);
+    std::optional<catalog::HoldResult> result = add_hold();
+    cluster_.run_for(1min);
+    archive_.release_requests();
+    return result;
+  }
+};
+
+class LateObjectDeleteScheduleTest : public LateDeleteScheduleTest {
+ protected:
+  LateObjectDeleteScheduleTest() : LateDeleteScheduleTest(/*has_locks=*/true) {}
+};
+
+TEST_F(LateObjectDeleteScheduleTest, HoldEitherProtectsOrReportsTheVersion) {
+  archive_.get_conditions().refused_key_part = "truck-0/clip";
+  ASSERT_TRUE(upload_file(file_x_) && cluster_.run_for(5s));
+  archive_.get_conditions() = {.holds_writes = true};
+  ASSERT_TRUE(cluster_.run_until(5min, [&] { return archive_.get_held_request_count() > 0; }));
+  expect_result(hold_during_delete(file_x_));
+}
+
+class LateChunkDeleteScheduleTest : public LateDeleteScheduleTest {
+ protected:
+  LateChunkDeleteScheduleTest()
+      : LateDeleteScheduleTest(/*has_locks=*/false, catalog::ChunkLimits{.min_file_size = 100'000,
+                                                                         .chunk_size = 250'000,
+                                                                         .max_staged_size = 750'000,
+                                                                         .fallback_delay = 2s}) {}
+};
+
+TEST_F(LateChunkDeleteScheduleTest, HoldEitherProtectsOrReportsTheVersion) {
+  cluster_.run_for(2s);
+  const SeededFile& file = cluster_.create_file(0, "large", 2'000'000, 3);
+  cluster_.get_truck(0).enqueue_file(file);
+  ASSERT_TRUE(cluster_.run_until(20s, [&] { return archive_.get_chunks().size() >= 3; }));
+  cluster_.get_truck(0).kill_process();
+  cluster_.run_for(1s);
+  const std::size_t held_count = hold_during_delete(file).value().version_count;
+  cluster_.run_for(5s);
+  EXPECT_EQ(std::ranges::any_of(archive_.get_chunks(), &ArchivedObject::is_present),
+            held_count == 1);
+  cluster_.get_truck(0).start_process();
 }
 
 // An expected failure. With locks, the first DELETE is that of the object.

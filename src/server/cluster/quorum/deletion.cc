@@ -137,6 +137,7 @@ class Deletion : public std::enable_shared_from_this<Deletion> {
                         "--keep-exported removes the servers' copies: {}",
                         storage::describe_upload(proposal.key), archive_failure_->message)};
       }
+      proposal.may_delete_early = has_lockable_objects(proposal);
     }
     run_decision(
         [](const RemovalProposal& proposal) {
@@ -150,12 +151,14 @@ class Deletion : public std::enable_shared_from_this<Deletion> {
            !proposal.order.is_confirmed && !proposal.state.is_covered(proposal.order.attempt);
   }
 
+  [[nodiscard]] bool has_lockable_objects(const RemovalProposal& proposal) const {
+    return may_be_refused(proposal) && (!archive_failure_ || proposal.state.is_complete() ||
+                                        has_deletable_object(proposal.state));
+  }
+
   void delete_lockable_objects(std::size_t index, const StepCallback& finish_step) {
     const RemovalProposal& proposal = proposals_[index];
-    if (!may_be_refused(proposal) || (archive_failure_ && !proposal.state.is_complete() &&
-                                      !has_deletable_object(proposal.state))) {
-      return finish_step();
-    }
+    if (!has_lockable_objects(proposal)) return finish_step();
     context_.archive->delete_lockable_objects(
         {proposal.key, proposal.state},
         context_.defer_callback(

@@ -24,6 +24,14 @@ enum class Phase : std::uint8_t {
   kEnded,
 };
 
+// A rebuild could restore the version, or a DELETE precedes the manifest of its tombstone. That
+// request may outlast a restore of all replicas, after which only the archive has the intent.
+bool needs_archived_intent(const RemovalProposal& proposal) {
+  const UploadState& state = proposal.state;
+  return state.manifest || !state.exports.empty() || !state.chunk_sets.empty() ||
+         proposal.may_delete_early;
+}
+
 class Decision : public std::enable_shared_from_this<Decision> {
  public:
   Decision(Context& context, Proposals proposals, std::function<void(Proposals)> callback)
@@ -57,10 +65,7 @@ class Decision : public std::enable_shared_from_this<Decision> {
     if (phase == Phase::kCancel) intent.cancelled_ballot = order.ballot;
     const bool was_pending = proposal.state.has_pending_intent();
     proposal.state = merge_states(proposal.state, {.removal_intent = intent});
-    // No rebuild restores a version that has no manifest.
-    if (!proposal.state.manifest && proposal.state.exports.empty()) {
-      return commit_intent(index, {}, finish_step);
-    }
+    if (!needs_archived_intent(proposal)) return commit_intent(index, {}, finish_step);
     write_durable_state(
         context_, proposal.key, proposal.state,
         [this, index, finish_step, was_pending](const Expected<UploadState>& written) {
@@ -213,7 +218,7 @@ class Decision : public std::enable_shared_from_this<Decision> {
   }
 
   [[nodiscard]] std::optional<Error> find_obstacle(const RemovalProposal& proposal) const {
-    const auto& [key, state, order, failure, is_adopted] = proposal;
+    const auto& [key, state, order, failure, is_adopted, may_delete_early] = proposal;
     const bool is_resumed =
         state.is_being_removed() && state.removal_intent.accepted.attempt == order.attempt;
     // A delayed DELETE has preceded every hold that could have retained the object.

@@ -15,7 +15,8 @@ struct RemovalProposal {
   storage::RemovalOrder order;
   // With a verdict other than kDelete, the reason for it. Without a verdict, why none is known.
   std::optional<Error> failure;
-  bool is_adopted = false;  // An earlier ballot may have sent a DELETE.
+  bool is_adopted = false;        // An earlier ballot may have sent a DELETE.
+  bool may_delete_early = false;  // Its objects are deleted before its tombstone is written.
 };
 
 using Proposals = std::vector<RemovalProposal>;
