@@ -7,7 +7,7 @@ import time
 import pytest
 
 from harness import wait_until
-from harness.admin_api import call_api
+from harness.admin_api import call_api, send_request
 from harness.agents import Agent
 from harness.monitoring import start_monitored_cluster
 from harness.uploads import Route
@@ -54,6 +54,7 @@ def test_isolated_server_shows_no_metrics_to_a_revoked_operator(testbed):
     first.save_file()
     revoked = testbed.get_credentials("operator", "former")
     isolated.wait_for_metric("trucks")
+    wait_until(lambda: b"truck-1" in send_request(isolated, "/metrics")[1], "the truck's series")
     isolated.process.send_signal(signal.SIGSTOP)
     revoke_holder(testbed, "former", first, second)
     for server in (first, second):
@@ -63,6 +64,8 @@ def test_isolated_server_shows_no_metrics_to_a_revoked_operator(testbed):
     result = testbed.run_haul("status", "--json", "--admin", isolated.admin_address,
                               "--credentials", revoked)
     assert "truck-1" not in result.stdout
+    metrics = send_request(isolated, "/metrics")[1]  # It cannot tell which holder is revoked.
+    assert b"haul_ready" in metrics and b"truck-1" not in metrics
     if "stored_bytes" in result.stdout:
         pytest.fail("the status has the server's metrics")
 

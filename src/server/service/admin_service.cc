@@ -156,14 +156,21 @@ Expected<> AdminService::check_readiness(const Exchange& exchange) {
 }
 
 Expected<> AdminService::get_metrics(const Exchange& exchange) {
-  fleet_.collect_local_status([this, respond = exchange.respond](admin::ServerStatus status) {
-    worker_pool_.submit([this, respond, status = std::move(status)] {
-      HttpResponse response =
-          make_text_response(kHttpOk, format_prometheus_text(status, fleet_.get_local_trucks()));
-      response.content_type = "text/plain; version=0.0.4; charset=utf-8";
-      respond(std::move(response));
+  // A server without contact to the others must stay monitored, but its client may be revoked.
+  const auto handle_authorization = [this, respond = exchange.respond](const Expected<>& result) {
+    if (!result && !result.error().is_temporary())
+      return respond(admin::make_error_response(result.error()));
+    const TruckRegistry* trucks = result ? &fleet_.get_local_trucks() : nullptr;
+    fleet_.collect_local_status([this, respond, trucks](admin::ServerStatus status) {
+      worker_pool_.submit([respond, trucks, status = std::move(status)] {
+        HttpResponse response = make_text_response(kHttpOk, format_prometheus_text(status, trucks));
+        response.content_type = "text/plain; version=0.0.4; charset=utf-8";
+        respond(std::move(response));
+      });
     });
-  });
+  };
+  exchange.request.client ? authorize_(*exchange.request.client, handle_authorization)
+                          : handle_authorization({});
   return {};
 }
 

@@ -322,7 +322,7 @@ void add_process_metrics(MetricSet& metrics) {
               usage.ru_utime.tv_sec + usage.ru_stime.tv_sec);
 }
 
-std::string format_prometheus_text(const admin::ServerStatus& status, const TruckRegistry& trucks) {
+std::string format_prometheus_text(const admin::ServerStatus& status, const TruckRegistry* trucks) {
   std::vector<prometheus::MetricFamily> families{make_family("build_info", "Always 1.")};
   add_sample(families.back(), {{"server", status.name}, {"version", status.version}}, 1);
   for (const admin::Metric& metric : status.metrics) {
@@ -335,7 +335,8 @@ std::string format_prometheus_text(const admin::ServerStatus& status, const Truc
                  value, name == metric.name ? 1 : 1e-6);
     }
   }
-  return prometheus::TextSerializer().Serialize(families) + format_truck_metrics(trucks);
+  return prometheus::TextSerializer().Serialize(families) +
+         (trucks != nullptr ? format_truck_metrics(*trucks) : "");
 }
 
 }  // namespace haul::server

@@ -42,7 +42,7 @@ void add_storage_metrics(const storage::StorageStatistics& storage, MetricSet& m
 void add_export_metrics(const exporter::ExportStatistics& statistics, MetricSet& metrics);
 void add_process_metrics(MetricSet& metrics);
 
-// The Prometheus text format, with series for each truck.
-std::string format_prometheus_text(const admin::ServerStatus& status, const TruckRegistry& trucks);
+// The Prometheus text format, with series for each truck unless `trucks` is null.
+std::string format_prometheus_text(const admin::ServerStatus& status, const TruckRegistry* trucks);
 
 }  // namespace haul::server
