@@ -14,6 +14,7 @@ add a reference meanwhile, so a deletion renames the object, lists the reference
 
 **Cost.** One empty file for each object, only on such file systems, and one `access` for each request on all others.
 
-**What remains.** An object of an earlier release has no reference until the scrub has checked it once.
+**What remains.** An object of an earlier release has no reference until the scrub has checked it once. Refusing to delete such an object would stop its removal for good, since no scrub
+checks a removed version, and one reference does not show that the other name has its own yet. The spelling on the disk names only the first writer, whose removal is the harmful one.
 
-**Test.** `CaseInsensitiveDirectoryTest.*`.
+**Test.** `CaseInsensitiveDirectoryTest.*`, of which `KeepsASharedFileFromBeforeTheReferences` is an expected failure.

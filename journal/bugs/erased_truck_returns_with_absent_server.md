@@ -8,7 +8,9 @@ while a server was down. That server alone held an uncommitted file, which becam
 **Fix.** The list with hidden versions waits for every replica that is not silent, and commits a state that only one has. Its page names the servers that did not answer, are catching up, or depart in a
 handoff. After a cluster's first handoff it asks all servers of the map, since a former replica offers its copies when it returns. `erase` removes what was listed, then names those servers and exits with 75.
 
-**Not covered.** A former replica that has just returned answers, but offers its copies only when its scan reaches them. A server that was removed from the map is not asked.
+**Not covered.** A former replica that has just returned answers, but offers its copies only when its scan reaches them. A server that was removed from the map is not asked. If it starts again, it offers an upload that only it had
+(`ErasureInHandoffTest.ServerThatWasDeclaredLostReturnsNoUploadThatAnErasureMissed`, an expected failure). No command can erase that disk. Refusing its offers would lose the files that
+[a wrong declaration](lost_declaration_can_be_wrong.md) leaves on it. A tombstone for the erased range would refuse only the right ones, but the servers know of no range: `erase` lists and removes single versions.
 
 **Cost.** `erase`, also with `--dry-run`, exits with 75 while a server is missing. The entry server must run this release.
 

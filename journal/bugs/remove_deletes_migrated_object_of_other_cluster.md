@@ -9,6 +9,7 @@
 **Cost.** Two to four listings per purge of a migrated version. In a shared archive, an operator must delete those objects.
 
 **What remains.** A cluster that still runs release 0.1 leaves no sign. The owner may also receive, after its upgrade, a file whose key only
-the other cluster has from release 0.1, and delete that key with it.
+the other cluster has from release 0.1, and delete that key with it. Release 0.1 names no cluster in its keys or manifests, so a second one
+looks like the owner's own past. Only keeping every migrated object would be safe, and then `erase` and retention would free nothing from any archive of 0.1.
 
-**Test.** `MigratedPurgeTest.KeepsTheKeysThatAnotherClusterMayShare`.
+**Test.** `MigratedPurgeTest.KeepsTheKeysThatAnotherClusterMayShare`. `KeepsTheKeysThatAClusterOfFormat1MayShare` is an expected failure.

@@ -26,5 +26,11 @@ intact. One file of 24 bytes in `/dev/shm`.
 single server then still reads the newer manifests if the archive answers within 5 s. A manifest is missed if its writer's disk is not among
 the restored ones and its clock was over a minute behind.
 
+**Open: with the agent's state restored too.** Such replicas grant the agent a lost epoch again while the archive is down. If it then resumes a file whose partial version was removed in the lost history, it deletes the file
+as saved, and the archive's tombstone covers it later. `RestoredAgentAndReplicasScheduleTest` shows the loss, as an expected failure. Two fixes were examined, and neither was built:
+
+- Resuming no stored id before the archive check gives the file a new id, which no tombstone covers. But every agent that restarts during such an outage would send its unfinished files again from the start.
+- Skipping a tombstone that covers an attempt which was opened before the check needs that fact on the disks, and in the archive for the next rebuild. Today it is only in the memory of one process.
+
 **Test.** `test_servers_on_backups_wait_for_the_archive`; `ArchiveScheduleTest.BackupsOfEveryDiskDenyNoLaterFile`, with the planted bug
 `restored_disks_are_trusted`; `ArchiveScheduleTest.RestartsAndRollingRebootsDoNotWaitForTheArchive` for the availability.

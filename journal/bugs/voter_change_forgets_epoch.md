@@ -36,5 +36,6 @@ the joining one too, no agent starts until the addition is cancelled.
 | Stop granting just before the handoff ends | Agents could not start while etcd is down in that phase |
 
 A server that is declared lost still changes the voters at once (`HAS_HANDOFF=false`). The two configurations above fail there too, but only once every disk with the write is lost.
+No merge can recover it then, and the others cannot know that it existed. `models/checks.txt` requires that violation, as a limit.
 
 **Tests.** `VoterChangeTest`, `DocumentHandoffTest` and `models/voters.m`. It also holds with its defaults, where one of five voters is replaced (194,397 states); `checks.txt` omits that for its time.

@@ -1,4 +1,5 @@
 // What `haul erase` needs: ages, conditional removals, and a list of all that may hold bytes.
+#include <gtest/gtest-spi.h>
 #include <gtest/gtest.h>
 
 #include "server/cluster/testing/test_cluster.h"
@@ -347,6 +348,37 @@ TEST_F(ErasureTest, HiddenListNamesAnAbsentServerOrHasItsUncommittedUpload) {
   const catalog::ListPage complete_page = list_hidden(1);
   EXPECT_TRUE(complete_page.missing_servers.empty());
   EXPECT_EQ(complete_page.entries.size(), 1U);
+}
+
+// An expected failure: journal/bugs/erased_truck_returns_with_absent_server.md.
+TEST(ErasureInHandoffTest, ServerThatWasDeclaredLostReturnsNoUploadThatAnErasureMissed) {
+  TestCluster cluster({.server_count = 4});
+  const TestFile file = make_test_file("file", 100'000);
+  const std::size_t lost = cluster.get_replicas(file.key.truck)[0];
+  const std::string name = cluster.make_entry(lost).name;
+  const auto list_hidden = [&] {
+    return cluster
+        .wait_for_result<catalog::ListPage>([&](auto callback) {
+          cluster.get_node((lost + 1) % 4)
+              .get_catalog()
+              .list_uploads({.includes_hidden = true}, callback);
+        })
+        .value();
+  };
+  cluster.isolate_servers({lost});
+  ASSERT_FALSE(cluster.upload_file(lost, file).is_completed);
+  cluster.cut_power(lost);
+  cluster.set_filter({});
+  cluster.publish_map(drain_server(cluster.get_map(), name, true).value());
+  ASSERT_TRUE(cluster.run_handoff());
+  cluster.publish_map(erase_server(cluster.get_map(), name).value());
+  cluster.run_for(5s);
+  const catalog::ListPage page = list_hidden();
+  ASSERT_TRUE(page.entries.empty() && page.missing_servers.empty());
+  cluster.start_server(lost);
+  cluster.run_for(1min);
+  const bool is_erased = list_hidden().entries.empty();
+  EXPECT_NONFATAL_FAILURE(EXPECT_TRUE(is_erased), "is_erased");
 }
 
 TEST(ErasureInHandoffTest, LeavingServerFreesARemovedCopy) {

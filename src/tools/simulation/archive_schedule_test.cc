@@ -1,5 +1,7 @@
 // The counterexamples of models/archive.m and models/evict.m, against the production code. The
 // numbers are those of journal/model-checking.md.
+#include <gtest/gtest-spi.h>
+
 #include "tools/simulation/testing/cluster_fixture.h"
 
 namespace haul::simulation {
@@ -195,6 +197,40 @@ TEST_F(ArchiveScheduleTest, SendToOldHostsSupersedesTheVersionOfAnAgentOnOtherHo
   archive_.get_conditions() = {};
   ASSERT_TRUE(wait_for_uploads());
   expect_latest(first_, file_x_);
+}
+
+// An expected failure: journal/bugs/restored_server_loses_new_upload.md.
+class RestoredAgentAndReplicasScheduleTest : public ArchiveScheduleTest {
+ protected:
+  void TearDown() override {}  // The audit would repeat the test's failure.
+};
+
+TEST_F(RestoredAgentAndReplicasScheduleTest, EarlierRemovalSparesTheFile) {
+  spool_file(read_content(cluster_.create_file(0, "clip", 6'000'000, 4)));
+  cluster_.run_for(5s);
+  const auto old_state = get_agent().get_state_disk().take_snapshot();
+  const SimulatedCluster::Backup backup = cluster_.back_up_all_disks();
+  for (int start_count = 0; start_count < 2; ++start_count) {
+    get_agent().kill_process();
+    get_agent().start_process();
+    cluster_.run_for(5s);
+  }
+  get_agent().kill_process();
+  get_agent().get_state_disk().restore_snapshot(*old_state);
+  ASSERT_FALSE(get_agent().is_spool_empty());
+  ASSERT_EQ(await_outcome([&](auto done) {
+              cluster_.get_operator().remove_files(cluster_.get_server(first_),
+                                                   {{"truck-0", "clip"}}, done);
+            }),
+            Outcome::kSucceeded);
+  archive_.get_conditions().refusal_probability = 1;
+  cluster_.restore_all_disks(backup, /*uses_old_hosts=*/true);
+  get_agent().start_process();
+  ASSERT_TRUE(wait_for_uploads(5min));
+  archive_.get_conditions() = {};
+  cluster_.run_for(3min);
+  const bool is_absent = get_latest(first_) == Outcome::kNotFound;
+  EXPECT_NONFATAL_FAILURE(EXPECT_FALSE(is_absent), "is_absent");
 }
 
 // The counterexample of models/rebuild.m with CHECKED_SOURCE_COUNT=1.

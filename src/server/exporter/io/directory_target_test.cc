@@ -2,6 +2,7 @@
 
 #include <fcntl.h>
 #include <gmock/gmock.h>
+#include <gtest/gtest-spi.h>
 #include <sys/stat.h>
 
 #include <fstream>
@@ -89,6 +90,15 @@ TEST_F(CaseInsensitiveDirectoryTest, KeepsAFileThatAnotherKeyHasOnlyVerified) {
   EXPECT_TRUE(run_request<ObjectInfo>(&Target::head_object, kSecondKey));
   EXPECT_TRUE(run_request<void>(&Target::delete_object, kFirstKey));
   EXPECT_TRUE(get_object(kSecondKey, 0));
+}
+
+// An expected failure: journal/bugs/case_insensitive_archive_shares_objects.md.
+TEST_F(CaseInsensitiveDirectoryTest, KeepsASharedFileFromBeforeTheReferences) {
+  EXPECT_FALSE(put_object({kSecondKey}, {1}));
+  fs::remove_all(root_ / ".haul/references");
+  std::ignore = run_request<void>(&Target::delete_object, kFirstKey);
+  const bool is_kept = get_object(kSecondKey, 0).has_value();
+  EXPECT_NONFATAL_FAILURE(EXPECT_TRUE(is_kept), "is_kept");
 }
 
 TEST_F(CaseInsensitiveDirectoryTest, ARepeatedDeletionRestoresAFileThatHasGainedAReference) {

@@ -1,3 +1,5 @@
+#include <gtest/gtest-spi.h>
+
 #include "server/exporter/testing/exporter_fixture.h"
 #include "server/storage/format1_state.h"
 
@@ -385,6 +387,14 @@ TEST_F(MigratedPurgeTest, KeepsTheKeysThatAnotherClusterMayShare) {
   EXPECT_TRUE(remove_file(export_file(make_test_file("later", 100))));
   run_for(2 * config_.scrub_interval);
   EXPECT_THAT(list_data_keys(), SizeIs(2));
+}
+
+// An expected failure: journal/bugs/remove_deletes_migrated_object_of_other_cluster.md.
+TEST_F(MigratedPurgeTest, KeepsTheKeysThatAClusterOfFormat1MayShare) {
+  const TestFile file = migrate_file("log", 1);
+  bucket_.replace_object(kFormat1ManifestDirectory + std::string("000/1"), {2});
+  ASSERT_TRUE(remove_file(file));
+  EXPECT_NONFATAL_FAILURE(EXPECT_THAT(list_data_keys(), SizeIs(2)), "list_data_keys()");
 }
 
 }  // namespace
