@@ -276,6 +276,7 @@ NodeStatus Node::get_status(TimePoint now) const {
   components.health.describe_health(status);
   status.is_uninitialized = components.metadata.is_uninitialized();
   status.has_lost_data = components.restoration.has_lost_data();
+  status.flush_interval = components.context.links.get_flush_interval();
   status.counters.sent_frame_count = components.context.links.get_sent_frame_count();
   status.counters.redirection_count = components.router.get_redirection_count();
   return status;

@@ -354,6 +354,7 @@ void Node::Components::run_periodic_work() {
   staging_timeout.start_due_checks();
   replica.report_repair_progress();
   health.check_health();
+  context.links.set_active_upload_count(context.store.get_statistics().active_upload_count);
   manifest_cursors.adopt_announcements();
   for (const ServerId peer : std::set(context.recovery.get_rebuilding_peers())) {
     if (health.is_down(peer) && context.links.find_link(peer)->get_condition().is_rebuild_local) {

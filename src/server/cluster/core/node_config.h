@@ -100,6 +100,7 @@ struct NodeStatus {
   std::uint64_t unavailable_partition_count = 0;
   std::uint64_t delay_us = 0;  // See ServerHealth.
   std::uint64_t backlog_truck_count = 0;
+  Duration flush_interval{};      // See PeerLinks.
   bool is_uninitialized = false;  // See NodeMetadata.
   bool has_lost_data = false;     // See IndexRestoration.
 

@@ -18,8 +18,9 @@ constexpr Duration kMaxMessageDelay = 48ms;
 constexpr Duration kMessageDelayGrid = 16ms;
 constexpr std::size_t kMaxDelayedFrameSize = 8 * kKibibyte;
 
-// Exports read versions, and servers exchange the trucks' reports.
+// Exports read versions, servers exchange the trucks' reports, and subscriptions end.
 bool is_background_message(const MessageBody& body) {
+  if (const auto* write = std::get_if<WriteRequest>(&body)) return write->is_last;
   return std::holds_alternative<ListRequest>(body) || std::holds_alternative<ListReply>(body) ||
          std::holds_alternative<QueryRequest>(body) || std::holds_alternative<QueryReply>(body);
 }
@@ -180,7 +181,8 @@ void PeerLink::handle_acknowledgements(TimePoint now, const PeerFrame& frame) {
 }
 
 void PeerLink::send_frames(TimePoint now, const ServerCondition& condition,
-                           const std::function<void(PeerFrame)>& sink) {
+                           const std::function<void(PeerFrame)>& sink, Duration lookahead) {
+  if (header_time_ <= now + lookahead) header_time_ = now;
   if (now < get_next_deadline()) return;
   bool needs_header = now >= std::min(header_time_, challenge_time_);
   const std::uint64_t previous_serial_number = serial_number_;

@@ -50,8 +50,9 @@ class PeerLink {
   // A frame without an incarnation is the transport's report that more of a large frame has
   // arrived.
   Reception receive_frame(TimePoint now, const PeerFrame& frame);
+  // Also sends the messages and acknowledgements that become due within `lookahead`.
   void send_frames(TimePoint now, const ServerCondition& condition,
-                   const std::function<void(PeerFrame)>& sink);
+                   const std::function<void(PeerFrame)>& sink, Duration lookahead = {});
   [[nodiscard]] TimePoint get_next_deadline() const;
 
   [[nodiscard]] Incarnation get_incarnation() const { return incarnation_; }

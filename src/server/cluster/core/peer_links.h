@@ -1,4 +1,8 @@
 // This server's links to all others.
+//
+// A write to a socket costs both servers about the same for one message as for a hundred. Above a
+// rate of writes, all links therefore wait for a common flush. See
+// journal/peer-write-coalescing.md.
 #pragma once
 
 #include <map>
@@ -22,11 +26,15 @@ class PeerLinks {
   // Ascending.
   [[nodiscard]] std::vector<ServerId> list_peers() const;
 
+  // Limits the flush interval. Few uploads would each wait without sharing a write.
+  void set_active_upload_count(std::uint64_t upload_count);
   void send_frames(TimePoint now, const ServerCondition& condition);
   [[nodiscard]] TimePoint get_next_deadline() const;
   [[nodiscard]] std::uint64_t get_sent_frame_count() const { return sent_frame_count_; }
   // So many frames were sent lately that they should be shared.
   [[nodiscard]] bool is_busy(TimePoint now) const;
+  // Between the last flush and the next; 0 while messages leave at once.
+  [[nodiscard]] Duration get_flush_interval() const { return flush_interval_; }
 
  private:
   struct Entry {
@@ -35,6 +43,8 @@ class PeerLinks {
     TimePoint deadline = kNever;  // In deadlines_; never later than the link's own.
   };
 
+  void schedule_flush(TimePoint now, std::size_t write_count);
+
   const Incarnation own_incarnation_;
   RandomSource& random_;
   PeerSink sink_;
@@ -42,7 +52,11 @@ class PeerLinks {
   std::vector<ServerId> used_peers_;
   std::set<std::pair<TimePoint, ServerId>> deadlines_;
   std::uint64_t sent_frame_count_ = 0;
-  TimePoint budget_time_;  // Of a token bucket: each frame advances it.
+  TimePoint budget_time_;        // Of a token bucket: each frame advances it.
+  TimePoint write_budget_time_;  // The same for writes: a flush has one for each channel in use.
+  Duration max_flush_interval_{};
+  Duration flush_interval_{};
+  TimePoint flush_time_;
 };
 
 }  // namespace haul::cluster

@@ -77,6 +77,7 @@ bool PeerConnection::queue_frame(cluster::PeerFrame frame) {
 
 void PeerConnection::handle_events(std::uint32_t events) {
   bool has_input = events != EPOLLOUT;
+  if (has_input && handlers_ != nullptr && handlers_->delays_acks) delay_acks();
   for (int count = 0; has_input && count < kMaxTransferCount && !is_closed(); ++count) {
     has_input = socket_->stream.receive_bytes();
     if (!is_authenticated_) authenticate_peer();
@@ -84,6 +85,14 @@ void PeerConnection::handle_events(std::uint32_t events) {
   }
   if (has_input) backlog_time_ = loop_.get_time();
   send_frames();
+}
+
+// The kernel resets the option whenever its timer sends an ACK.
+void PeerConnection::delay_acks() {
+  if (is_closed() || !is_authenticated_) return;
+  const int is_enabled = 0;
+  ::setsockopt(socket_->stream.get_descriptor(), IPPROTO_TCP, TCP_QUICKACK, &is_enabled,
+               sizeof(is_enabled));
 }
 
 void PeerConnection::authenticate_peer() {
@@ -112,7 +121,7 @@ void PeerConnection::send_frames() {
       queued_bytes_ -= estimate_size(queue_.front());
       activity_time_ = loop_.get_time();
     }
-    stream.send_bytes();
+    stream.send_bytes(/*has_more=*/has_frames());
     if (stream.has_unsent_bytes() || !has_frames()) break;
   }
   if (sent_byte_count_ != nullptr) *sent_byte_count_ += stream.take_sent_byte_count();

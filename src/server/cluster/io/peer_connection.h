@@ -23,6 +23,9 @@ class PeerConnection {
     std::function<void(cluster::ServerId sender, cluster::PeerFrame frame)> handle_frame;
     // The sender has another protocol version. The connection closes afterwards.
     std::function<void(cluster::ServerId sender, const Error& error)> handle_refusal;
+    // Linux answers each read of a one-way connection with an ACK. With this, it sends one for
+    // every second full segment, or after 40 ms.
+    bool delays_acks = false;
   };
 
   // Opens a connection, which fails unless the certificate names `recipient`. It adds the size of
@@ -68,6 +71,7 @@ class PeerConnection {
 
   void watch_socket();
   void handle_events(std::uint32_t events);
+  void delay_acks();
   void authenticate_peer();
   void read_frames();
   // Takes bytes of the current length or frame from the front of `input`.

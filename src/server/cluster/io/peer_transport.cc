@@ -85,6 +85,10 @@ class PeerTransport::Worker final : private Task {
     loop_.post([this, credentials] { tls_context_.set_credentials(credentials); });
   }
 
+  void set_delayed_acks(bool delays_acks) {
+    loop_.post([this, delays_acks] { handlers_.delays_acks = delays_acks; });
+  }
+
   void add_socket(FileDescriptor socket, const SocketAddress& address) {
     loop_.post([this, socket = std::move(socket), address]() mutable {
       if (receivers_.size() == kMaxAcceptedCount) return;
@@ -179,7 +183,7 @@ class PeerTransport::Worker final : private Task {
   const SocketAddress own_address_;
   runtime::Channel<OutgoingFrame> outgoing_;
   runtime::Channel<IncomingMessage> incoming_;
-  const PeerConnection::Handlers handlers_;
+  PeerConnection::Handlers handlers_;
   tls::Context tls_context_;
   PeerResolver resolver_{loop_};
   // Null until the recipient's host name has resolved.
@@ -238,6 +242,11 @@ void PeerTransport::send_frame(ServerId recipient, const cluster::ServerEntry* e
 
 void PeerTransport::set_credentials(const tls::CredentialsPtr& credentials) {
   for (const auto& worker : workers_) worker->set_credentials(credentials);
+}
+
+void PeerTransport::set_delayed_acks(bool delays_acks) {
+  if (std::exchange(delays_acks_, delays_acks) == delays_acks) return;
+  for (const auto& worker : workers_) worker->set_delayed_acks(delays_acks);
 }
 
 PeerCounters PeerTransport::get_counters() const {

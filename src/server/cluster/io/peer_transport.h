@@ -36,6 +36,8 @@ class PeerTransport {
   void send_frame(cluster::ServerId recipient, const cluster::ServerEntry* entry,
                   bool is_in_other_zone, cluster::PeerFrame frame);
   void set_credentials(const tls::CredentialsPtr& credentials);
+  // See PeerConnection::Handlers::delays_acks.
+  void set_delayed_acks(bool delays_acks);
   [[nodiscard]] const SocketAddress& get_address() const { return address_; }
   [[nodiscard]] PeerCounters get_counters() const;
   [[nodiscard]] const std::map<cluster::ServerId, Refusal>& get_refusals() const {
@@ -57,6 +59,7 @@ class PeerTransport {
   // In the order of first use. A hash would give both peers to one thread in half of all clusters.
   std::map<cluster::ServerId, std::size_t> recipient_indexes_;
   std::size_t accepted_count_ = 0;
+  bool delays_acks_ = false;
   runtime::EventLoop::Registration listener_watch_;
   runtime::EventLoop::Registration resume_timer_;
 };

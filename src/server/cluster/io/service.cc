@@ -14,6 +14,8 @@ namespace {
 
 constexpr Duration kReportInterval = 100ms;
 constexpr Duration kRefusalWarningDuration = 30s;
+// More frequent writes could fill the smallest congestion window before a delayed ACK leaves.
+constexpr Duration kMinDelayedAckFlushInterval = 8ms;
 
 std::string describe_outage(const cluster::NodeStatus& status, bool has_etcd) {
   return fmt::format(
@@ -173,8 +175,7 @@ NodeView Service::get_node_view() const {
   return view;
 }
 
-void Service::log_changes() {
-  const cluster::NodeStatus status = node_->get_status();
+void Service::log_changes(const cluster::NodeStatus& status) {
   if (std::exchange(map_version_, status.map_version) != status.map_version) {
     spdlog::info("using cluster map version={} with {} servers", map_version_,
                  node_->get_placement()->get_map().servers.size());
@@ -196,7 +197,9 @@ void Service::process(TimePoint now) {
   if (now < next_report_time_ || !transport_) return;
   next_report_time_ = now + kReportInterval;
   node_->add_busy_time(cpu_meter_.take_busy_time(now));
-  log_changes();
+  const cluster::NodeStatus status = node_->get_status();
+  log_changes(status);
+  transport_->set_delayed_acks(status.flush_interval >= kMinDelayedAckFlushInterval);
   if (!etcd_agent_) return;
   NodeView view = get_node_view();
   node_->set_works_without_etcd(view.report.is_alive && etcd_agent_->is_lease_overdue(now));

@@ -44,7 +44,7 @@ class Service final : private Task {
   void send_frame(cluster::ServerId recipient, cluster::PeerFrame frame);
   [[nodiscard]] NodeView get_node_view() const;
 
-  void log_changes();
+  void log_changes(const cluster::NodeStatus& status);
   void process(TimePoint now) override;
   [[nodiscard]] TimePoint get_next_deadline() const override;
 

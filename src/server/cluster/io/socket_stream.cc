@@ -29,10 +29,10 @@ bool SocketStream::receive_bytes() {
   return input_end_ == input_.size();
 }
 
-void SocketStream::send_bytes() {
+void SocketStream::send_bytes(bool has_more) {
   if (has_unsent_bytes()) {
-    const ssize_t size =
-        ::send(socket_.get(), &output_[sent_size_], output_.size() - sent_size_, MSG_NOSIGNAL);
+    const ssize_t size = ::send(socket_.get(), &output_[sent_size_], output_.size() - sent_size_,
+                                MSG_NOSIGNAL | (has_more ? MSG_MORE : 0));
     if (size < 0) return note_error();
     sent_size_ += static_cast<std::size_t>(size);
     sent_byte_count_ += static_cast<std::size_t>(size);

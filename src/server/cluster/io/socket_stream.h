@@ -17,7 +17,8 @@ class SocketStream final : public ByteStream {
 
   // Returns true if the socket may have more.
   bool receive_bytes();
-  void send_bytes();
+  // With `has_more`, the kernel keeps a partial segment for the next call.
+  void send_bytes(bool has_more = false);
   [[nodiscard]] bool has_unsent_bytes() const { return !output_.empty(); }
   [[nodiscard]] int get_descriptor() const { return socket_.get(); }
   // The bytes that the kernel has taken since the last call.
