@@ -199,6 +199,10 @@ class Coordinator {
   virtual void announce_archive_pass(const ArchiveRegister& pass_register, PassResult result) = 0;
   // 0 unless this server has caught up, and the map has no handoff.
   [[nodiscard]] virtual std::uint64_t get_stable_map_version() const = 0;
+  // Many trucks wait, and the disk has room. It lasts for a bounded time.
+  [[nodiscard]] virtual bool should_exports_yield() const = 0;
+  // Only while exports yield: the version was uploaded with a priority.
+  [[nodiscard]] virtual bool is_urgent_version(const upload::VersionKey& key) const = 0;
 };
 
 }  // namespace haul::catalog

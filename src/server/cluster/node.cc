@@ -204,6 +204,12 @@ std::uint64_t Node::get_stable_map_version() const {
   return is_stable ? context.get_map_version() : 0;
 }
 
+bool Node::should_exports_yield() const { return components_->is_export_yielding; }
+
+bool Node::is_urgent_version(const VersionKey& key) const {
+  return components_->context.backlog.is_urgent(key);
+}
+
 void Node::sync_archive_register(Callback<> callback) {
   components_->archive_replica.sync_register(std::move(callback));
 }

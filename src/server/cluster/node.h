@@ -92,6 +92,8 @@ class Node final : public Task, public catalog::Coordinator {
   void announce_archive_pass(const catalog::ArchiveRegister& pass_register,
                              catalog::PassResult result) override;
   [[nodiscard]] std::uint64_t get_stable_map_version() const override;
+  [[nodiscard]] bool should_exports_yield() const override;
+  [[nodiscard]] bool is_urgent_version(const VersionKey& key) const override;
   // `callback` runs once the present register is durable.
   void sync_archive_register(Callback<> callback);
 

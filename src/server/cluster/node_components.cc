@@ -11,6 +11,8 @@ namespace {
 constexpr Duration kPeriodicInterval = 250ms;
 // A longer time between two calls of process() is a pause, during which writes bypass the server.
 constexpr Duration kPauseThreshold = 3 * kPeriodicInterval;
+// Exports yield to a backlog only while this fraction of the disk is free.
+constexpr std::uint64_t kYieldingSpaceDivisor = 4;
 
 bool needs_same_map(const MessageBody& body) {
   return !std::holds_alternative<MapNotice>(body) && !std::holds_alternative<QueryRequest>(body) &&
@@ -354,7 +356,7 @@ void Node::Components::run_periodic_work() {
   staging_timeout.start_due_checks();
   replica.report_repair_progress();
   health.check_health();
-  context.links.set_active_upload_count(context.store.get_statistics().active_upload_count);
+  update_load();
   manifest_cursors.adopt_announcements();
   for (const ServerId peer : std::set(context.recovery.get_rebuilding_peers())) {
     if (health.is_down(peer) && context.links.find_link(peer)->get_condition().is_rebuild_local) {
@@ -368,6 +370,22 @@ void Node::Components::run_periodic_work() {
       context.links.use_link(peer).request_resend(context.now);
     }
   }
+}
+
+// The whole cluster's sessions count, since a server that has just returned has none of its own.
+void Node::Components::update_load() {
+  double session_count = context.condition.health.busy_session_count;
+  double server_count = 1;
+  for (const ServerId peer : context.links.list_peers()) {
+    if (!context.shares_map(peer) || health.is_down(peer)) continue;
+    session_count += context.links.find_link(peer)->get_condition().health.busy_session_count;
+    ++server_count;
+  }
+  context.backlog.add_sample(context.now, session_count / server_count);
+  const storage::StorageStatistics statistics = context.store.get_statistics();
+  context.links.set_load(statistics.active_upload_count, context.backlog.has_backlog());
+  is_export_yielding = context.backlog.has_backlog() &&
+                       statistics.free_bytes >= statistics.capacity_bytes / kYieldingSpaceDivisor;
 }
 
 bool Node::Components::may_lack_copies(TimePoint now) const {

@@ -70,6 +70,7 @@ struct Node::Components {
   QuorumPolicy policy{context, retention};
   Router router{context.self};
   HealthMonitor health{context, router};
+  bool is_export_yielding = false;
 
   QueryHandler query_handler;
   std::optional<std::uint64_t> merged_document_epoch;
@@ -90,6 +91,7 @@ struct Node::Components {
   void handle_message(ServerId sender, PeerMessage& message);
   void answer_query(const Requester& requester, const QueryRequest& request);
   void run_periodic_work();
+  void update_load();
   void update_clocks();
   void update_resumable_state();
 

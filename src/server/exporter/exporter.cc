@@ -51,6 +51,8 @@ class StoreExporter final : public Exporter {
   void process(TimePoint now) override {
     context_.jobs.run_callbacks(now);
     exports_.set_paused(context_.is_export_paused());
+    const bool is_yielding = context_.coordinator.should_exports_yield();
+    if (std::exchange(is_yielding_, is_yielding) && !is_yielding) exports_.request_scan();
     events_.set_paused(
         context_.archive.is_rebuilding() || context_.coordinator.lacks_export_target() ||
         (!context_.archive.is_index_complete() && context_.coordinator.may_lack_history()));
@@ -283,6 +285,7 @@ class StoreExporter final : public Exporter {
       context_.store, exports_, {RecordSet::kUnprocessed, RecordSet::kPartial}};
   BacklogScan event_scan_{context_.store, events_, {RecordSet::kUnprocessed}};
   std::vector<Task*> tasks_;
+  bool is_yielding_ = false;
 };
 
 }  // namespace

@@ -10,6 +10,7 @@
 #include <set>
 #include <vector>
 
+#include "server/cluster/core/backlog_detector.h"
 #include "server/cluster/core/node_config.h"
 #include "server/cluster/core/peer_links.h"
 #include "server/cluster/core/recovery_state.h"
@@ -155,6 +156,7 @@ class Context {
   RecoveryState recovery{config.may_be_restored};
   std::set<std::uint64_t> running_ballots;  // Of the deletions that this process drives.
   OperationId map_confirmation_id = 0;      // See confirm_map().
+  BacklogDetector backlog;
   NodeCounters counters;
   TimePoint next_loss_log_time;
   TimePoint segment_retry_time;  // Until then, no upload waits for the catalog's segments.

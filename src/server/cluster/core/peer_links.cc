@@ -14,8 +14,10 @@ constexpr Duration kWriteInterval = 1ms;
 constexpr Duration kWriteBurstDuration = 100ms;
 constexpr std::uint64_t kMinCoalescingUploadCount = 64;
 constexpr Duration kFlushIntervalPerUpload = 32us;
+constexpr Duration kMaxFlushInterval = 16ms;
+constexpr Duration kBacklogWriteInterval = 3ms;
 // Not above PeerLink's delay of an acknowledgement, which the peers' measure of delay allows for.
-constexpr Duration kMaxFlushInterval = 30ms;
+constexpr Duration kBacklogFlushInterval = 30ms;
 
 }  // namespace
 
@@ -40,11 +42,16 @@ std::vector<ServerId> PeerLinks::list_peers() const {
   return peers;
 }
 
-void PeerLinks::set_active_upload_count(std::uint64_t upload_count) {
-  max_flush_interval_ =
-      upload_count < kMinCoalescingUploadCount
-          ? Duration()
-          : std::min<Duration>(kFlushIntervalPerUpload * upload_count, kMaxFlushInterval);
+void PeerLinks::set_load(std::uint64_t active_upload_count, bool has_backlog) {
+  write_interval_ = has_backlog ? kBacklogWriteInterval : kWriteInterval;
+  if (has_backlog) {
+    max_flush_interval_ = kBacklogFlushInterval;
+  } else if (active_upload_count >= kMinCoalescingUploadCount) {
+    max_flush_interval_ =
+        std::min<Duration>(kFlushIntervalPerUpload * active_upload_count, kMaxFlushInterval);
+  } else {
+    max_flush_interval_ = {};
+  }
 }
 
 void PeerLinks::send_frames(TimePoint now, const ServerCondition& condition) {
@@ -79,7 +86,7 @@ void PeerLinks::send_frames(TimePoint now, const ServerCondition& condition) {
 
 void PeerLinks::schedule_flush(TimePoint now, std::size_t write_count) {
   write_budget_time_ = std::min<TimePoint>(
-      std::max(write_budget_time_, now - kWriteBurstDuration) + kWriteInterval * write_count,
+      std::max(write_budget_time_, now - kWriteBurstDuration) + write_interval_ * write_count,
       now + max_flush_interval_);
   flush_time_ = std::max(write_budget_time_, now);
   flush_interval_ = flush_time_ - now;

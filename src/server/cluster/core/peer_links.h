@@ -26,8 +26,9 @@ class PeerLinks {
   // Ascending.
   [[nodiscard]] std::vector<ServerId> list_peers() const;
 
-  // Limits the flush interval. Few uploads would each wait without sharing a write.
-  void set_active_upload_count(std::uint64_t upload_count);
+  // Limits the flush interval, since few uploads would each wait without sharing a write. During a
+  // backlog, throughput matters more than a few milliseconds.
+  void set_load(std::uint64_t active_upload_count, bool has_backlog);
   void send_frames(TimePoint now, const ServerCondition& condition);
   [[nodiscard]] TimePoint get_next_deadline() const;
   [[nodiscard]] std::uint64_t get_sent_frame_count() const { return sent_frame_count_; }
@@ -54,6 +55,7 @@ class PeerLinks {
   std::uint64_t sent_frame_count_ = 0;
   TimePoint budget_time_;        // Of a token bucket: each frame advances it.
   TimePoint write_budget_time_;  // The same for writes: a flush has one for each channel in use.
+  Duration write_interval_{};
   Duration max_flush_interval_{};
   Duration flush_interval_{};
   TimePoint flush_time_;

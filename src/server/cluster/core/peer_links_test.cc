@@ -56,7 +56,7 @@ class PeerLinksTest : public ::testing::Test {
 };
 
 TEST_F(PeerLinksTest, ManyUploadsShareTheirFrames) {
-  links_.set_active_upload_count(3000);
+  links_.set_load(3000, /*has_backlog=*/false);
   run_for(2s, 100us);
   run_for(30ms, 1h);
   EXPECT_EQ(received_count_, 20'000);
@@ -64,22 +64,29 @@ TEST_F(PeerLinksTest, ManyUploadsShareTheirFrames) {
   EXPECT_LE(max_delay_, kPeerCount * 1ms);
 }
 
+TEST_F(PeerLinksTest, BacklogSharesMore) {
+  links_.set_load(0, /*has_backlog=*/true);
+  run_for(2s, 100us);
+  EXPECT_LE(frame_count_, 800);
+  EXPECT_LE(max_delay_, 30ms);
+}
+
 TEST_F(PeerLinksTest, FewUploadsNeverWait) {
-  links_.set_active_upload_count(63);
+  links_.set_load(63, /*has_backlog=*/false);
   run_for(1s, 100us);
   EXPECT_EQ(received_count_, 10'000);
   EXPECT_EQ(max_delay_, 0ms);
 }
 
 TEST_F(PeerLinksTest, UploadCountLimitsTheDelay) {
-  links_.set_active_upload_count(100);
+  links_.set_load(100, /*has_backlog=*/false);
   run_for(1s, 100us);
   EXPECT_GT(max_delay_, 0ms);
   EXPECT_LT(max_delay_, 4ms);
 }
 
 TEST_F(PeerLinksTest, LowMessageRateNeverWaitsEvenAfterAHighOne) {
-  links_.set_active_upload_count(3000);
+  links_.set_load(3000, /*has_backlog=*/false);
   run_for(1s, 100us);
   run_for(100ms, 2ms);
   max_delay_ = {};

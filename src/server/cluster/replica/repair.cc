@@ -53,12 +53,18 @@ void RepairQueue::handle_record(const storage::UploadRecord& record) {
   const auto position = repairs_.find(record.key);
   const auto concluded = concluded_records_.extract(record.key);
   if (copies_.needs_repair(record)) {
+    const bool is_missed_write = !context_.config.may_be_restored && !record.copy.is_damaged() &&
+                                 !record.copy.is_mismatched() && record.state.exports.empty() &&
+                                 record.state.chunk_sets.empty();
     if (position != repairs_.end()) {
       position->second.has_new_request = true;
+      position->second.is_missed_write &= is_missed_write;
     } else if (concluded && differs_only_in_manifest(concluded.mapped(), record)) {
       concluded_records_.emplace(record.key, record);
     } else {
       request_repair(record.key, Priority::kDelayed);
+      if (const auto added = repairs_.find(record.key); added != repairs_.end())
+        added->second.is_missed_write = is_missed_write;
     }
     return;
   }
@@ -76,7 +82,8 @@ void RepairQueue::start_due_repairs() {
     WaitQueue& queue = queues_[is_urgent];
     while (get_start_time(is_urgent) <= context_.now) {
       const Position repair = queue.waiting.extract(queue.waiting.begin()).value();
-      if (!is_urgent && repair->second.size == 0 && is_being_written_(repair->first)) {
+      if (!is_urgent && repair->second.size == 0 &&
+          (is_being_written_(repair->first) || should_yield(repair->first, repair->second))) {
         schedule_repair(repair, context_.now + kRepairDelay);
       } else {
         run_step(repair);
@@ -85,10 +92,22 @@ void RepairQueue::start_due_repairs() {
   }
 }
 
+// A replica that has lost its copy does not yield, so it need not be known here.
+bool RepairQueue::should_yield(const VersionKey& key, const Repair& repair) const {
+  if (!context_.backlog.has_backlog() || !repair.is_missed_write || !repair.callbacks.empty())
+    return false;
+  const ReplicaSet& replicas = context_.placement->get_replicas(key.truck);
+  return std::ranges::all_of(replicas.servers, [&](ServerId server) {
+    return !replicas.is_gaining(server) && context_.shares_map(server) &&
+           !context_.is_silent(server);
+  });
+}
+
 TimePoint RepairQueue::get_start_time(bool is_urgent) const {
   const WaitQueue& queue = queues_[is_urgent];
   const ServerHealth& health = context_.condition.health;
-  const bool yields = !is_urgent && health.busy_session_count > 0 && health.is_saturated();
+  const bool yields = !is_urgent && (context_.backlog.has_backlog() ||
+                                     (health.busy_session_count > 0 && health.is_saturated()));
   const std::uint64_t max_bytes = std::min(yields ? kMaxYieldingBytes : kMaxRunningBytes[is_urgent],
                                            context_.config.max_replica_buffered_bytes / 2);
   if (!context_.placement || queue.waiting.empty() ||

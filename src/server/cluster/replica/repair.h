@@ -49,6 +49,7 @@ class RepairQueue {
     std::uint64_t size = 0;
     bool is_urgent = false;
     bool is_from_audit = false;
+    bool is_missed_write = false;  // This disk has lost no byte of it.
     bool is_running = false;
     bool has_new_request = false;  // Since the running step began.
     bool is_counted = false;       // As unrepairable.
@@ -77,6 +78,8 @@ class RepairQueue {
   };
 
   [[nodiscard]] TimePoint get_start_time(bool is_urgent) const;
+  // A backlog of the trucks goes first if the other two replicas have the bytes.
+  [[nodiscard]] bool should_yield(const VersionKey& key, const Repair& repair) const;
   void schedule_repair(Position repair, TimePoint due_time);
   [[nodiscard]] static RepairAttempt::SourcePolicy select_source_policy(const Repair& repair);
   void run_step(Position repair);

@@ -135,6 +135,7 @@ ReplicaWriter::ReplicaWriter(Services& services, ServerId entry_server, Operatio
   // Holds rely on this evidence, which the dates of later appends and of the completion lack.
   attempt_state_.is_start_estimated |=
       upload::follows_save(opening.modification_time_ns, context_.store.get_unix_seconds());
+  if (opening.is_urgent) context_.backlog.add_urgent_version(opening.key);
 }
 
 ReplicaWriter::~ReplicaWriter() { services_.buffered_bytes -= early_bytes_; }

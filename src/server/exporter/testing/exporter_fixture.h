@@ -66,6 +66,10 @@ class ScriptedCoordinator final : public catalog::Coordinator {
   void announce_archive_pass(const catalog::ArchiveRegister& pass_register,
                              catalog::PassResult result) override;
   [[nodiscard]] std::uint64_t get_stable_map_version() const override { return map_version; }
+  [[nodiscard]] bool should_exports_yield() const override { return has_backlog; }
+  [[nodiscard]] bool is_urgent_version(const upload::VersionKey& key) const override {
+    return urgent_keys.contains(key);
+  }
 
   std::map<upload::VersionKey, storage::UploadState> peer_states;
   // Until the next commit of the key, reads omit this disk and return this state.
@@ -80,6 +84,8 @@ class ScriptedCoordinator final : public catalog::Coordinator {
   catalog::ManifestCursor announcement;
   std::set<upload::VersionKey> uncommittable_keys;
   std::set<upload::VersionKey> peer_copies;
+  std::set<upload::VersionKey> urgent_keys;
+  bool has_backlog = false;
   bool has_read_recent_manifests = false;
   bool is_checked = false;
   bool is_history_unverified = false;

@@ -35,6 +35,22 @@ TEST_F(ExportTest, NeedsOneRequestPerSmallFileAndSharesManifests) {
   EXPECT_LT(bucket_.objects.size(), 220U);
 }
 
+TEST_F(ExportTest, OnlyUrgentFilesAreExportedDuringABacklog) {
+  const TestFile ordinary = make_test_file("ordinary", 1000);
+  const TestFile urgent = make_test_file("urgent", 1000);
+  coordinator_->has_backlog = true;
+  coordinator_->urgent_keys = {urgent.key};
+  save_file(ordinary);
+  save_file(urgent);
+  run_for(32s);
+  EXPECT_FALSE(has_object(ordinary));
+  EXPECT_TRUE(has_object(urgent));
+  EXPECT_GE(exporter_->get_statistics().unexported_age_seconds, 30);
+  coordinator_->has_backlog = false;
+  run_for(1s);
+  EXPECT_TRUE(has_object(ordinary));
+}
+
 TEST_F(ExportTest, ReadsTheSiblingsOnlyToChooseTheKey) {
   config_.evict = false;
   restart_server();

@@ -29,6 +29,8 @@ constexpr Duration kPurgeDelay = 1s;
 // A request cannot be recalled, so a purge is repeated for this long if a write may be in progress.
 constexpr Duration kLateWritePeriod = 5min;
 constexpr Duration kCatchUpPollInterval = 1s;
+// For a truck that reaches its quota meanwhile. The end of the yield starts a scan at once.
+constexpr Duration kYieldPollInterval = 10s;
 // A prefix is examined again after this long, since the clock may have been set or the disk filled.
 constexpr Duration kMaxIdleWait = 10min;
 // Replaces partial_idle_time while uploads are refused, so that abandoned prefixes do not block
@@ -74,6 +76,8 @@ std::optional<Work> WorkPlanner::find_export_work(const storage::UploadRecord& r
     write_end_times_.set_value(hash_key(record.key), start_time_);
   }
   std::optional<Work> work = plan_export(record);
+  // The replicas' delays start afterwards, so that they do not all export at its end.
+  if (work && should_yield(record, *work)) work->postponement = kYieldPollInterval;
   if (!work && has_deletable_chunks(record.state))
     work = add_replica_delay({}, record.key.truck, 0);
   if (!work) work = plan_delete_check(record);
@@ -83,6 +87,15 @@ std::optional<Work> WorkPlanner::find_export_work(const storage::UploadRecord& r
        needs_removal_event(context_, record.state));
   if (!work && !has_events) context_.store.mark_processed(record, [](const Expected<>&) {});
   return work;
+}
+
+// A prompt eviction spares a download. A version with chunks may have no second copy.
+bool WorkPlanner::should_yield(const storage::UploadRecord& record, const Work& work) const {
+  return context_.coordinator.should_exports_yield() && work.postponement == Duration() &&
+         work.class_index != kPromptEviction && record.state.is_live() &&
+         !needs_purge(record.state) && record.state.find_chunks() == nullptr &&
+         !context_.store.needs_space(record.key.truck) &&
+         !context_.coordinator.is_urgent_version(record.key);
 }
 
 std::optional<Work> WorkPlanner::plan_export(const storage::UploadRecord& record) const {

@@ -22,6 +22,7 @@ class WorkPlanner {
   // Also takes a record that needs nothing more out of the backlog.
   std::optional<Work> find_export_work(const storage::UploadRecord& record);
   [[nodiscard]] std::optional<Work> plan_export(const storage::UploadRecord& record) const;
+  [[nodiscard]] bool should_yield(const storage::UploadRecord& record, const Work& work) const;
   [[nodiscard]] std::optional<Work> find_event_work(const storage::UploadRecord& record) const;
   void run_export_work(const storage::UploadRecord& record, Callback<> callback);
   std::optional<Work> plan_delete_check(const storage::UploadRecord& record);

@@ -17,6 +17,8 @@ constexpr std::size_t kQuarantineSlotCount = 64;
 constexpr std::size_t kQuarantineSlotCountPerTruck = 4;
 constexpr std::size_t kMaxQuarantinedCountPerTruck = 64;
 constexpr Duration kQuarantineInterval = 150ms;  // Between starts, until one succeeds.
+// So the rate doubles with each round of successes, even if they arrive together with one manifest.
+constexpr std::size_t kQuarantineStartsPerSuccess = 2;
 constexpr ExponentialBackoff kTemporaryBackoff{.first_delay = 500ms, .max_delay = 30s};
 constexpr ExponentialBackoff kPermanentBackoff{.first_delay = 5s, .max_delay = 5min};
 // While work is deferred, a scan follows at least this often, and refreshes its age.
@@ -123,7 +125,8 @@ void WorkQueue::end_scan() {
 
 TimePoint WorkQueue::get_start_time(const WorkClass& work_class) const {
   if (is_paused_ || !work_class.slots.has_ready_request()) return kNever;
-  return &work_class == &quarantine_ ? quarantine_start_time_ : TimePoint{};
+  return &work_class == &quarantine_ && earned_start_count_ == 0 ? quarantine_start_time_
+                                                                 : TimePoint{};
 }
 
 TimePoint WorkQueue::get_next_deadline() const {
@@ -160,7 +163,10 @@ void WorkQueue::start_next(WorkClass& work_class, TimePoint now) {
     if (has_work) return enqueue_entry(entry, now);
     return handle_record(entries_.extract(entry).mapped().record, now);
   }
-  if (is_quarantined) quarantine_start_time_ = now + kQuarantineInterval;
+  if (is_quarantined) {
+    quarantine_start_time_ = now + kQuarantineInterval;
+    earned_start_count_ -= std::min<std::size_t>(earned_start_count_, 1);
+  }
   entry->second.has_changed = false;
   handlers_.run_work(entry->second.record, [this, entry, &work_class](Expected<> outcome) {
     results_.push_back({entry, &work_class, std::move(outcome)});
@@ -188,6 +194,7 @@ void WorkQueue::handle_result(const Result& result, TimePoint now) {
 
 void WorkQueue::record_failure(const upload::VersionKey& key, const Error& error, TimePoint now) {
   failing_trucks_.insert(key.truck);
+  earned_start_count_ /= 2;
   ++failure_count_;
   failure_ = fmt::format("{}: {}", storage::describe_upload(key), error.message);
   if (now < next_log_time_) return;
@@ -197,7 +204,8 @@ void WorkQueue::record_failure(const upload::VersionKey& key, const Error& error
 
 void WorkQueue::release_truck(const std::string& truck, TimePoint now) {
   if (failing_trucks_.erase(truck) == 0) return;
-  quarantine_start_time_ = now;
+  earned_start_count_ =
+      std::min(earned_start_count_ + kQuarantineStartsPerSuccess, kQuarantineSlotCount);
   if (quarantine_.has_overflowed) scan_time_ = std::min(scan_time_, now);
   for (const auto& request : quarantine_.slots.extract_requests(truck)) {
     enqueue_entry(request.item, now);

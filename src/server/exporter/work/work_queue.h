@@ -47,6 +47,7 @@ class WorkQueue final : public Task {
   void begin_refill() { needs_refill_ = false; }
   // When records that are not in memory need attention; kNever if none does.
   [[nodiscard]] TimePoint get_scan_time() const { return scan_time_; }
+  void request_scan() { scan_time_ = {}; }
   void begin_scan();
   void end_scan();
 
@@ -99,6 +100,7 @@ class WorkQueue final : public Task {
 
   WorkClass quarantine_;
   TimePoint quarantine_start_time_;
+  std::size_t earned_start_count_ = 0;  // In quarantine, before that time.
   std::set<std::string> failing_trucks_;
 
   TimerTable delay_starts_;

@@ -97,6 +97,33 @@ TEST_F(BacklogTest, ASlowBacklogDelaysNoRetryOfAnotherTruck) {
   EXPECT_TRUE(finished_keys_.contains(key));
 }
 
+// The successes of one manifest arrive together. One start for each such group needs 40 s.
+TEST(WorkQueueTest, ManyTrucksLeaveTheQuarantineQuicklyAfterAnOutage) {
+  constexpr std::size_t kTruckCount = 500;
+  std::vector<storage::Callback<>> running;
+  WorkQueue queue("work", {kTruckCount},
+                  {[](const auto&) { return Work{}; },
+                   [&](const auto&, const auto& callback) { running.push_back(callback); }});
+  const auto add_records = [&](std::size_t index, TimePoint now) {
+    for (std::size_t truck = 0; truck < kTruckCount; ++truck)
+      queue.handle_record(make_record(std::to_string(truck), index), now);
+  };
+  TimePoint now{1s};
+  add_records(0, now);
+  queue.process(now);
+  for (const auto& callback : std::exchange(running, {}))
+    callback(make_error(ErrorCause::kUnavailable, "injected"));
+  queue.process(now);
+  add_records(1, now);
+  std::size_t success_count = 0;
+  for (; now < TimePoint{4s}; now += 100ms) {
+    queue.process(now);
+    success_count += running.size();
+    for (const auto& callback : std::exchange(running, {})) callback({});
+  }
+  EXPECT_EQ(success_count, kTruckCount);
+}
+
 // The 200 slots of the truck need 2 s. Full scans alone need over 20 s.
 TEST_F(BacklogTest, ALargeBacklogKeepsItsSlotsBusy) {
   constexpr std::size_t kRecordCount = 30'000;
