@@ -45,9 +45,9 @@ def read_disk_counters() -> dict[str, float]:
 
 
 def read_sent_bytes() -> int:
-    """Of the busiest interface, so that a tunnel is not counted twice."""
+    """Of the busiest interface but the loopback, so that a tunnel is not counted twice."""
     paths = Path("/sys/class/net").glob("*/statistics/tx_bytes")
-    return max(int(path.read_text()) for path in paths)
+    return max((int(path.read_text()) for path in paths if path.parts[-3] != "lo"), default=0)
 
 
 def read_packet_counts() -> dict[str, int]:

@@ -6,7 +6,8 @@ import statistics
 from collections.abc import Callable, Sequence
 from pathlib import Path
 
-from fleet.report import Event, compute_quantile, print_time_to_saved, read_events
+from fleet.report import (SMALL_FILE_SIZE, Event, compute_quantile, format_quantiles,
+                          print_time_to_saved, read_events)
 
 # A server has finished a phase when this counter has its final value.
 SERVER_PHASES = {"server stores": "committed_bytes_total",
@@ -68,6 +69,9 @@ def print_role_usage(role: str, intervals: list[UsageInterval]) -> None:
     print("  cores by state:", format_means("cpu_s"))
     print("  cores by thread:", format_means("running_s"))
     print("  threads that wait for a core:", format_means("queued_s"))
+    print("  UDP datagrams a second, received and sent:", *(
+        format_spread(lambda usage: usage.compute_rate("packets", name))
+        for name in ("Udp:InDatagrams", "Udp:OutDatagrams")))
     print("  Gbit/s sent:", format_spread(lambda usage: usage.compute_rate("sent_bytes") * 8e-9),
           "MB/s written:", format_spread(
               lambda usage: usage.compute_rate("disk_written_bytes") / 1e6),
@@ -105,6 +109,10 @@ def print_phases(directory: Path) -> None:
     truck_end_times_s = list_truck_end_times(files, "saved_s")
     print_phase("truck saves, limited by its links alone", list_truck_end_times(files, "ideal_s"))
     print_phase("truck saves", truck_end_times_s)
+    bulk_trucks = {file["truck"] for file in files if file["size"] >= SMALL_FILE_SIZE}
+    print("truck with only small files saves: median / p99 / worst", format_quantiles(
+        list_truck_end_times([file for file in files if file["truck"] not in bulk_trucks],
+                             "saved_s")), "s")
     usage = measure_usage(events["usage"], start_unix_s, min(
         start_unix_s + compute_quantile(truck_end_times_s, 0.9), samples[-1]["unix_s"]))
     for name, metric in SERVER_PHASES.items():

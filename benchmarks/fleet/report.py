@@ -10,7 +10,8 @@ from typing import Any, NamedTuple
 
 Event = dict[str, Any]
 
-SIZE_CLASSES = {"under 200 kB": (0, 200e3), "200 kB to 10 MB": (200e3, 10e6),
+SMALL_FILE_SIZE = 200e3
+SIZE_CLASSES = {"under 200 kB": (0, SMALL_FILE_SIZE), "200 kB to 10 MB": (SMALL_FILE_SIZE, 10e6),
                 "10 MB and more": (10e6, math.inf)}
 SUMMED_FIELDS = ["live_connection_count", "reopened_connection_count", "saved_file_count",
                  "failed_file_count", "accepted_join_count", "refused_join_count",
