@@ -36,6 +36,8 @@ class SpoolFile : public upload::ReadableFile {
   virtual Expected<bool> acquire_lease() = 0;
   // Returns false if a program has begun to open the file for writing since acquire_lease().
   virtual bool release_lease() = 0;
+  // Whether `haul log` has the file open. It needs no lease.
+  virtual bool has_log_writer() { return false; }
   // Without FileTraits::has_reliable_times, rises whenever a writer closes or unmaps the file.
   virtual std::uint64_t count_write_closes() { return 0; }
   virtual Expected<FileUsage> read_usage() {

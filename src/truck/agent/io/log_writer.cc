@@ -19,6 +19,7 @@
 #include "base/rotated_name.h"
 #include "os/runtime/event_loop.h"
 #include "truck/agent/core/rules.h"
+#include "truck/agent/io/posix_spool_file.h"
 #include "truck/source/posix_file.h"
 
 namespace haul::agent {
@@ -154,6 +155,7 @@ class LogWriter {
     file_ = FileDescriptor(
         ::open(path_.c_str(), O_WRONLY | O_CREAT | O_EXCL | O_APPEND | O_CLOEXEC, 0666));
     if (!file_.is_valid()) return make_file_error("create", path_);
+    lock_as_log_writer(file_);
     std::ignore = sync_directory(path_.parent_path());
     size_ = 0;
     start_time_ = runtime::read_clock();

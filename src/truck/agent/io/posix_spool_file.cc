@@ -29,6 +29,11 @@ tl::unexpected<Error> make_lease_error(std::string_view cause, std::string_view 
                     advice, cause);
 }
 
+// No file has a byte at this offset, so only a lock to the end of the file overlaps it.
+struct flock make_log_writer_lock() {
+  return {.l_type = F_WRLCK, .l_whence = SEEK_SET, .l_start = off_t{1} << 62, .l_len = 1};
+}
+
 class PosixSpoolFile final : public SpoolFile {
  public:
   PosixSpoolFile(FileDescriptor descriptor, std::string path,
@@ -90,6 +95,12 @@ class PosixSpoolFile final : public SpoolFile {
     return is_intact;
   }
 
+  bool has_log_writer() override {
+    struct flock lock = make_log_writer_lock();
+    return ::fcntl(descriptor_.get(), F_OFD_GETLK, &lock) == 0 && lock.l_type == F_WRLCK &&
+           lock.l_start == make_log_writer_lock().l_start;
+  }
+
   std::uint64_t count_write_closes() override {
     return watch_ < 0 ? 0 : close_counter_->count_closes(watch_);
   }
@@ -128,6 +139,11 @@ class PosixSpoolFile final : public SpoolFile {
 
 bool has_persistent_inodes(std::uint32_t file_system_type) {
   return std::ranges::count(kPersistentInodeTypes, file_system_type) > 0;
+}
+
+void lock_as_log_writer(const FileDescriptor& descriptor) {
+  struct flock lock = make_log_writer_lock();
+  ::fcntl(descriptor.get(), F_OFD_SETLK, &lock);
 }
 
 std::shared_ptr<SpoolFile> make_posix_spool_file(FileDescriptor descriptor, std::string path,

@@ -16,4 +16,7 @@ std::shared_ptr<SpoolFile> make_posix_spool_file(FileDescriptor descriptor, std:
 // See FileTraits::has_persistent_inode. `file_system_type` is from statfs(2).
 bool has_persistent_inodes(std::uint32_t file_system_type);
 
+// Until `descriptor` is closed, SpoolFile::has_log_writer() is true, if the file system has locks.
+void lock_as_log_writer(const FileDescriptor& descriptor);
+
 }  // namespace haul::agent

@@ -49,6 +49,7 @@ Expected<std::shared_ptr<SpoolFile>> open_observed_file(SpoolFileSystem& spool,
 }
 
 Expected<bool> probe_writers(SpoolFile& file, bool detects_writers) {
+  if (file.has_log_writer()) return false;
   Expected<bool> is_leased = detects_writers ? file.acquire_lease() : true;
   if (detects_writers && is_leased == true) file.release_lease();
   return is_leased;

@@ -78,6 +78,7 @@ class FaultySpool final : public SpoolFileSystem {
     [[nodiscard]] FileTraits get_traits() const override { return base_->get_traits(); }
     Expected<bool> acquire_lease() override { return base_->acquire_lease(); }
     bool release_lease() override { return base_->release_lease(); }
+    bool has_log_writer() override { return base_->has_log_writer(); }
     std::uint64_t count_write_closes() override { return base_->count_write_closes(); }
     Expected<FileUsage> read_usage() override { return base_->read_usage(); }
     [[nodiscard]] int get_descriptor() const override { return base_->get_descriptor(); }
