@@ -6,6 +6,7 @@ import pytest
 
 from harness import open_route
 from harness.agents import Agent
+from harness.mounts import mount_ext4
 from test_expected_failures import check_promise, expect_failure
 
 
@@ -50,3 +51,32 @@ def test_drain_saves_no_zeros_of_an_idle_preallocated_log(testbed, has_trigger):
         assert run_drain(agent).returncode == 0
         content = agent.fetch_text("engine.log", "--partial")
     check_promise(content == "first\n", f"the server has {len(content)} bytes, expected 6")
+
+
+@pytest.mark.privileged
+def test_drain_saves_no_zeros_that_fallocate_has_added(testbed):
+    """A6: the agent has seen no write, and has read the zeros into the page cache."""
+    agent = Agent(open_route(testbed), 'rule = [{pattern = "engine.log", follow = true}]\n')
+    mount_ext4(testbed, agent.spool)
+    with (agent.spool / "engine.log").open("wb", buffering=0) as log:
+        os.posix_fallocate(log.fileno(), 0, 512 << 10)
+        log.write(b"first\n")
+        (agent.spool / "engine.log").read_bytes()
+        agent.start()
+        agent.wait_for_capture(b"first\n")
+        assert run_drain(agent).returncode == 0
+        assert agent.fetch_text("engine.log", "--partial") == "first\n"
+
+
+@expect_failure()
+def test_drain_saves_many_final_zeros(testbed, has_trigger):
+    """A6: without the trigger, the zeros are below 1 MiB."""
+    agent = Agent(open_route(testbed), 'rule = [{pattern = "engine.log", follow = true}]\n')
+    content = b"first\n".ljust(2 << 20 if has_trigger else 512 << 10, b"\0")
+    with (agent.spool / "engine.log").open("ab", buffering=0) as log:
+        log.write(content)
+        agent.start()
+        agent.wait_for_capture(b"first\n")
+        assert run_drain(agent).returncode == 0
+        size = len(agent.fetch_text("engine.log", "--partial"))
+    check_promise(size == len(content), f"the server has {size} of {len(content)} bytes")

@@ -11,5 +11,9 @@ with 75, and `get --partial` has zeros where the log has lines. Release 0.3.0 do
 
 **Fix.** `CaptureHeader::fills_zeros`, an optional field, keeps that evidence across restarts. It costs one more sync of the header.
 
-**Open.** A drain still saves up to 1 MiB of zeros of a preallocated log whose writer this release has never seen filling them, as just after an upgrade.
-No byte tells them from [appended zeros](drain_omits_final_zeros.md). `test_drain_saves_no_zeros_of_an_idle_preallocated_log` shows it.
+A drain also asks `FS_IOC_FIEMAP` whether the last block is unwritten. That shows `fallocate` even after a read has brought the zeros into the page cache, where `SEEK_DATA` takes them
+for data. It costs a writeback of such a log (`test_drain_saves_no_zeros_that_fallocate_has_added`).
+
+**Open.** A drain still saves up to 1 MiB of zeros that a logger has written itself, or that lie on FAT, if the agent has never seen it fill them. A logger that appends a record of zeros makes the same
+`write` call. The two differ only in their next write, so every rule is wrong for one of them. The writer's `O_APPEND` and offset in `/proc` are hidden from another user.
+`test_drain_saves_no_zeros_of_an_idle_preallocated_log` shows it.

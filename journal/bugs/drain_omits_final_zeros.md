@@ -12,6 +12,7 @@
 
 **Cost:** That happens to an idle log with up to 1 MiB of preallocated zeros.
 
-**Open:** More than 1 MiB of appended final zeros still waits for later bytes, or for the end of the generation.
+**Open:** More than 1 MiB of appended final zeros still waits for later bytes, or for the end of the generation (`test_drain_saves_many_final_zeros`, an expected failure).
+[No observation tells them from a preallocation](drain_after_restart_saves_preallocated_zeros.md). Failing the drain instead would keep every truck with such a logger from powering off.
 
 **Test:** `FollowTest.DrainSavesAppendedZerosButNotPreallocatedOnes` and `test_drain_saves_the_final_zeros_of_an_appended_log`.

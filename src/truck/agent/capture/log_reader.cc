@@ -252,7 +252,9 @@ Expected<std::uint64_t> LogReader::find_written_size(std::uint64_t source_size, 
   if (state_.is_rereading && !reread_end_) {
     // The search may bring a hole into the page cache, where it counts as data.
     const std::uint64_t last_offset = source_size - std::min(source_size, kMaxWrittenZeroCount);
-    const bool is_sparse = has_hole(std::max({size, nonzero_end_, last_offset}), source_size);
+    const bool is_sparse =
+        has_hole(std::max({size, nonzero_end_, last_offset}), source_size) ||
+        (source_size > size && source_.watch->is_unwritten(header_.start_offset + source_size - 1));
     HAUL_TRY(search_zeros(size, source_size, kWholeSource));
     if (!header_.fills_zeros && !is_sparse && std::max(size, nonzero_end_) >= last_offset) {
       is_preallocated_ = false;

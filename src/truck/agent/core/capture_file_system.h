@@ -35,6 +35,8 @@ class LogWatch {
   virtual bool is_intact() = 0;
   // The log has only zeros from `offset` to the result, which may exceed its size.
   virtual std::uint64_t find_data(std::uint64_t offset) = 0;
+  // True if the file system shows that no program has written the block at `offset`.
+  virtual bool is_unwritten(std::uint64_t /*offset*/) { return false; }
   // Returns true if the next write through a mapping will move the modification time.
   virtual bool write_back_pages() = 0;
 };

@@ -1,8 +1,11 @@
 #include "truck/agent/io/posix_captures.h"
 
 #include <fcntl.h>
+#include <linux/fiemap.h>
+#include <linux/fs.h>
 #include <linux/magic.h>
 #include <spdlog/spdlog.h>
+#include <sys/ioctl.h>
 #include <sys/mman.h>
 #include <sys/random.h>
 #include <sys/vfs.h>
@@ -196,6 +199,17 @@ class Captures final : public PosixCaptures, public std::enable_shared_from_this
       return is_armed.value_or(true);
     }
     bool is_intact() override { return token_.is_intact(); }
+    // Unlike SEEK_DATA, it does not take a block that was read into the page cache for data.
+    bool is_unwritten(std::uint64_t offset) override {
+      alignas(fiemap) std::array<std::uint8_t, sizeof(fiemap) + sizeof(fiemap_extent)> storage{};
+      auto* map = reinterpret_cast<fiemap*>(storage.data());
+      map->fm_start = offset;
+      map->fm_length = map->fm_extent_count = 1;
+      map->fm_flags = FIEMAP_FLAG_SYNC;
+      return ::ioctl(log_->get_descriptor(), FS_IOC_FIEMAP, map) == 0 &&
+             map->fm_mapped_extents == 1 &&
+             (map->fm_extents[0].fe_flags & FIEMAP_EXTENT_UNWRITTEN) != 0;
+    }
     std::uint64_t find_data(std::uint64_t offset) override {
       // Before the search, since the log may grow after it.
       const std::uint64_t size = log_->read_stat().value_or(FileStat{}).size;
