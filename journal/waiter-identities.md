@@ -26,12 +26,27 @@ That also ends the upload of later files under a slow truck clock. A match may c
 |---|---|
 | Exclude files whose change time is after the arrival | Another guess from dates, and FAT has no change time |
 | A sum of the identities' hashes | It shows that the sets differ, but not which file is the extra one, so a later file would fail a complete request |
-| Tell an append from an overwrite by the size | The script's later recording is longer. Only a read of the old end at the arrival could tell; not built |
+| Tell an append from an overwrite by the size | The script's later recording is longer. See [Appends](#appends) |
 | An unlimited list | The state stores all requests with each saved file. 4,096 entries take about 130 kB |
 
 A wrong first version let a match become open again whenever no probe had covered it, as after a restart, so the overwrite counted as saved. Only a detected writer reopens it now.
 
-Costs: an append to a settled match before its upload gives exit code 1, although the bytes are saved. While over 4,096 matches wait, a later file can still replace a lost one among the rest.
+While over 4,096 matches wait, a later file can still replace a lost one among the rest (`RequestOfManyFilesCountsNoLaterFileForALostOne`, an expected failure).
+
+## Appends
+
+A program that opens its file for each row failed every request and drain that waited for it, although the bytes were saved. Only the old content tells an append from a longer overwrite.
+`AppendProbe` hashes the awaited files that were modified last, and compares that prefix after each change. The waiter keeps the old version until the comparison has ended. An appended file stays
+settled, so a later overwrite still fails the wait.
+
+| Rejected | Why |
+|---|---|
+| Samples of the first and last block | They cover files of any size, but an update in between would become a false success |
+| Hash every awaited file | It doubles the reads of a backlog just before a power-off |
+
+Cost: each drain, and the open requests together, read up to 64 files and 64 MiB once more, and a changed file again.
+
+Open: an append still fails the wait if the file exceeds 16 MiB (`DrainAcceptsAnAppendToALargeFile`, an expected failure) or is not among those 64, or if it precedes the hash, as during a stop of the agent.
 
 ## Submission
 

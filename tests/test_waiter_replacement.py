@@ -11,6 +11,12 @@ from test_expected_failures import check_promise
 DATE_S = 1_790_000_000
 
 
+def run_short_drain(agent):
+    drain = start_drain(agent, "1s")
+    drain.wait()
+    return drain.read_stdout()
+
+
 @pytest.mark.parametrize("has_trigger", [False, True])
 def test_submit_fails_if_the_next_segment_replaces_its_file(testbed, has_trigger):
     """D2, D5: the segments have one size, and dates that are 15 minutes apart."""
@@ -58,3 +64,26 @@ def test_drain_fails_for_a_file_that_is_deleted_during_a_restart(testbed, has_tr
     if has_trigger:
         agent.start()
     check_promise(drain.wait() == EXIT_TEMPORARY, drain.describe())
+
+
+@pytest.mark.parametrize("change", ["none", "deletion", "overwrite", "excess"])
+def test_drain_of_many_files_notices_a_loss_during_a_restart(testbed, change):
+    """D7: the changed file is not among the 20 that a reply lists."""
+    agent = start_agent(testbed)
+    agent.route.server.process.send_signal(signal.SIGSTOP)
+    paths = [agent.add_file(f"{index:04}.mp4", 10)
+             for index in range(3100 if change == "excess" else 30)]
+    drain = start_drain(agent, "600s")
+    wait_for_polls(drain)
+    drain.wait_while_running(lambda: "further files" in run_short_drain(agent), "a scan")
+    wait_for_polls(drain)
+    assert agent.process.stop() == 0
+    if change == "overwrite":
+        paths[-1].write_text("a later recording")
+    elif change != "none":
+        paths[-1].unlink()
+    agent.start()
+    drain.wait_while_running(lambda: "further files" in run_short_drain(agent), "a new scan")
+    wait_for_polls(drain)
+    agent.route.server.process.send_signal(signal.SIGCONT)
+    assert drain.wait(300) == (0 if change == "none" else EXIT_TEMPORARY), drain.describe()

@@ -8,4 +8,4 @@
 
 **Test.** `test_drain_fails_for_a_recording_that_is_overwritten_in_place` in `tests/test_drain_loop_recorder.py`.
 
-**Fix.** A file that was idle for its settle time at the snapshot, or is known to be finished, matches only while it is unmodified. Cost: an append to such a file fails the drain too.
+**Fix.** A file that was idle for its settle time at the snapshot, or is known to be finished, matches only while it is unmodified. A hash [tells an append apart](../waiter-identities.md#appends).

@@ -28,9 +28,12 @@ SelectedFile make_selected_file(const SpoolFileView& file) {
 // The agent may learn of a write only after the arrival that followed it.
 bool is_overwritten(const SelectedFile& entry, const SpoolFileView& file,
                     std::int64_t arrival_time_ns, bool is_fixed) {
+  const auto is_selected = [&](const ContentVersion& version) {
+    return entry.version_hash == hash_with_time(version.size, version.modification_time_ns);
+  };
   return entry.is_overwritten ||
-         (!entry.may_change &&
-          entry.version_hash != hash_with_time(file.size, file.modification_time_ns) &&
+         (!entry.may_change && !is_selected({file.size, file.modification_time_ns}) &&
+          std::ranges::none_of(file.growth.prefixes, is_selected) &&
           (is_fixed || file.modification_time_ns > arrival_time_ns));
 }
 
@@ -67,6 +70,11 @@ bool FileSelection::update_file(const SpoolFileView& file, std::int64_t arrival_
     updated.is_overwritten = is_overwritten(*entry, file, arrival_time_ns, is_fixed);
     updated.has_saved_link = entry->has_saved_link;
     updated.may_change = entry->may_change ? file.may_change || !is_current : file.has_writer;
+    if (file.growth.is_pending && !entry->may_change) {
+      updated.version_hash = entry->version_hash;
+      updated.is_overwritten = entry->is_overwritten;
+      updated.may_change = false;
+    }
     files.erase(files.begin() + (entry - files.data()));
   } else if (files.size() == kMaxFileCount) {
     return false;

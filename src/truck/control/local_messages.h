@@ -64,11 +64,27 @@ struct DrainQuery {
 using LocalRequest = std::variant<PathQuery, Submission, MoveResult, SubmissionQuery, DrainQuery>;
 
 inline constexpr std::string_view kDeletedCause = "deleted";
+inline constexpr std::size_t kMaxListedPathSize = 1024;
+
+// A result that differs in another build can only fail a drain.
+inline std::uint64_t hash_unsaved_path(std::string_view path) {
+  return std::hash<std::string_view>()(path.substr(0, kMaxListedPathSize));
+}
 
 struct UnsavedFile {
   std::string path;
   std::string cause;  // See "Power-off" in docs/agent.md.
   HAUL_FIELDS(path, cause)
+};
+
+// Lets the caller find an unsaved file in the drain of a restarted agent.
+struct FileFingerprint {
+  std::uint64_t path_hash = 0;
+  std::uint32_t birth_hash = 0;    // Of the birth time; 0 for a log.
+  std::uint32_t version_hash = 0;  // Of the size and the modification time.
+  bool is_settled = false;         // Another version is other content.
+  bool is_required = false;        // The drain fails if it leaves the spool.
+  HAUL_FIELDS(path_hash, birth_hash, version_hash, is_settled, is_required)
 };
 
 // Of the files that existed at the start of a drain.
@@ -79,7 +95,10 @@ struct DrainStatus {
   std::uint64_t on_request_count = 0;
   std::vector<UnsavedFile> files;   // The first few for each cause.
   std::uint64_t deleted_count = 0;  // Of the blocked ones: they have left the spool unsaved.
-  HAUL_FIELDS(is_scanned, pending_count, blocked_count, on_request_count, files, deleted_count)
+  std::vector<FileFingerprint> fingerprints;  // Of the files that are still in the spool.
+  bool has_all_fingerprints = false;          // Of the required files. False from release 0.3.0.
+  HAUL_FIELDS(is_scanned, pending_count, blocked_count, on_request_count, files, deleted_count,
+              fingerprints, has_all_fingerprints)
 };
 
 struct LocalReply {

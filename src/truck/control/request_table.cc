@@ -88,8 +88,10 @@ bool has_matching_dates(const RequestRecord& record, const SpoolFileView& file,
   const bool is_newer = creation_time_ns > record.arrival_system_time_ns && file_age >= 0s &&
                         (file_age < clocks.run_time - Duration(record.arrival_run_time_ns) ||
                          creation_time_ns > record.arrival_bound_ns.value_or(INT64_MAX));
-  const std::int64_t end_ns =
-      file.has_writer ? std::max(time_ns, clocks.system_time.count()) : time_ns;
+  std::int64_t end_ns = file.has_writer ? std::max(time_ns, clocks.system_time.count()) : time_ns;
+  // A date from an unset clock does not show that the recording precedes the range.
+  if (time_ns < upload::kMinSetClockTimeNs && request.since_ns >= upload::kMinSetClockTimeNs)
+    end_ns = std::max(end_ns, file.latest_write_time_ns.value_or(INT64_MAX));
   return !is_newer && time_ns < request.modified_before_ns.value_or(INT64_MAX) &&
          end_ns >= request.since_ns.value_or(INT64_MIN) &&
          upload::estimate_recording_start(file.recording_start_ns, time_ns) <

@@ -1,6 +1,7 @@
 #include "truck/control/request_table.h"
 
 #include <gmock/gmock.h>
+#include <gtest/gtest-spi.h>
 
 #include "base/tagged_codec.h"
 
@@ -78,6 +79,27 @@ TEST_F(RequestTableTest, CoversOnlyFilesThatExistedAtItsArrival) {
   clocks_ = {100h + 2min, 1h + 2min};
   EXPECT_FALSE(is_requested("new", 100h + 1min));
   EXPECT_TRUE(is_requested("was being recorded", 100h + 1min, 100h - 1min));
+}
+
+// Open; see journal/waiter-identities.md.
+TEST_F(RequestTableTest, RequestOfManyFilesCountsNoLaterFileForALostOne) {
+  ASSERT_TRUE(set_requests({{1, "*"}}));
+  std::vector<std::string> paths;
+  for (std::size_t index = 0; index <= FileSelection::kMaxFileCount; ++index)
+    paths.push_back(std::to_string(index));
+  const SpoolWalker walker = [&](const FileVisitor& visit) {
+    for (const std::string& path : paths) {
+      SpoolFileView file{path, path, 10, 0, 0, FileStatus::kQueued, true};
+      file.inode = std::hash<std::string>()(path);
+      visit(file);
+    }
+  };
+  table_.update_progress(walker, /*is_complete=*/true, clocks_);
+  paths.back() = "moved in later";
+  walker([this](const SpoolFileView& file) { table_.record_saved_file(file, clocks_); });
+  ASSERT_TRUE(update_progress({}));
+  const RequestReport report = table_.list_reports().at(0);
+  EXPECT_NONFATAL_FAILURE(EXPECT_LT(report.saved_file_count, report.matched_file_count), "saved");
 }
 
 TEST_F(RequestTableTest, ClockThatIsSetAfterTheArrivalExcludesNoFile) {

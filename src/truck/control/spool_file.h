@@ -4,6 +4,7 @@
 #include <cstdint>
 #include <functional>
 #include <optional>
+#include <span>
 #include <string>
 
 namespace haul::control {
@@ -15,6 +16,19 @@ enum class FileStatus : std::uint8_t {
   kOpen,  // A program may still write it.
   kFailed,
   kCaughtUp,  // A followed log whose bytes are all committed.
+};
+
+struct ContentVersion {
+  std::uint64_t size = 0;
+  std::int64_t modification_time_ns = 0;
+
+  bool operator==(const ContentVersion&) const = default;
+};
+
+// How the content of a file relates to its earlier versions.
+struct FileGrowth {
+  std::span<const ContentVersion> prefixes;  // It still starts with their bytes.
+  bool is_pending = false;                   // Its last change has not been compared yet.
 };
 
 // The references are valid until the agent next changes its files.
@@ -38,6 +52,9 @@ struct SpoolFileView {
   bool has_writer = false;              // Its recording continues, whatever its modification time.
   std::uint64_t volume_id = 0;  // On which it was found; 0 if unknown, and for a followed log.
   bool may_change = true;       // False once it is known to be closed and settled.
+  // If its date comes from an unset clock: it was written no later than this. Empty if unknown.
+  std::optional<std::int64_t> latest_write_time_ns;
+  FileGrowth growth;
 };
 
 using FileVisitor = std::function<void(const SpoolFileView& file)>;

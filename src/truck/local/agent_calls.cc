@@ -2,6 +2,8 @@
 
 #include <sys/stat.h>
 
+#include <map>
+#include <set>
 #include <thread>
 
 #include "base/plural.h"
@@ -127,18 +129,34 @@ Expected<> wait_until_saved(const std::filesystem::path& state_directory,
   }
 }
 
-// A reload or a restart of the agent starts its drain again. A file that `earlier` lists, and the
-// first new scan lacks, may have been saved or deleted meanwhile.
-void mark_missing_files(control::DrainStatus& earlier, const control::DrainStatus& status) {
-  const std::uint64_t unlisted_count =
-      status.pending_count + status.blocked_count + status.on_request_count - status.files.size();
-  for (control::UnsavedFile& file : earlier.files) {
-    if (unlisted_count > 0 || (file.cause != "waiting" && file.cause != "failed") ||
-        std::ranges::count(status.files, file.path, &control::UnsavedFile::path) > 0)
-      continue;
-    file.cause = control::kDeletedCause;
-    ++earlier.deleted_count;
+bool is_same_content(const control::FileFingerprint& earlier,
+                     const control::FileFingerprint& later) {
+  const bool is_log = earlier.birth_hash == 0 || later.birth_hash == 0;
+  return is_log || (earlier.birth_hash == later.birth_hash &&
+                    (!earlier.is_settled || earlier.version_hash == later.version_hash));
+}
+
+// A reload or a restart of the agent starts its drain again. A file that `earlier` awaits, and the
+// first new scan lacks, may have been saved or deleted meanwhile. Returns false if either status
+// has too few fingerprints to find all such files.
+bool mark_missing_files(control::DrainStatus& earlier, const control::DrainStatus& status) {
+  if (!earlier.is_scanned) return true;
+  std::multimap<std::uint64_t, control::FileFingerprint> present_files;
+  for (const auto& file : status.fingerprints) present_files.emplace(file.path_hash, file);
+  std::set<std::uint64_t> missing_hashes;
+  for (const control::FileFingerprint& file : earlier.fingerprints) {
+    const auto [begin, end] = present_files.equal_range(file.path_hash);
+    const auto is_match = [&](const auto& entry) { return is_same_content(file, entry.second); };
+    if (!file.is_required || std::any_of(begin, end, is_match)) continue;
+    if (!status.has_all_fingerprints) return false;
+    missing_hashes.insert(file.path_hash);
   }
+  earlier.deleted_count += missing_hashes.size();
+  for (control::UnsavedFile& file : earlier.files) {
+    if (missing_hashes.contains(control::hash_unsaved_path(file.path)))
+      file.cause = control::kDeletedCause;
+  }
+  return earlier.has_all_fingerprints;
 }
 
 void add_deleted_files(const control::DrainStatus& earlier, control::DrainStatus& status) {
@@ -182,6 +200,7 @@ Expected<control::DrainStatus> wait_for_drain(const std::filesystem::path& state
   const control::DrainQuery query{SecureRandom().draw_u64()};
   control::DrainStatus previous_status;
   control::DrainStatus earlier_status;  // The last one before a restart.
+  bool has_tracked_all_files = true;
   for (auto reply = send_request(state_directory, query, compute_call_timeout(deadline))
                         .and_then(check_reply);
        ; reply = send_repeatedly(state_directory, query, deadline)) {
@@ -190,9 +209,14 @@ Expected<control::DrainStatus> wait_for_drain(const std::filesystem::path& state
     // Each start begins with a reply that lacks the scan.
     if (!status.is_scanned && previous_status.is_scanned) earlier_status = previous_status;
     if (status.is_scanned && !previous_status.is_scanned)
-      mark_missing_files(earlier_status, status);
+      has_tracked_all_files &= mark_missing_files(earlier_status, status);
     add_deleted_files(earlier_status, status);
     previous_status = status;
+    if (!has_tracked_all_files && check_drain_result(status)) {
+      return make_error(ErrorCause::kUnavailable,
+                        "the present files are saved, but the agent has restarted with too many "
+                        "waiting files to tell whether one was deleted meanwhile");
+    }
     if ((status.is_scanned && status.pending_count == 0) || Clock::now() >= deadline) return status;
     const std::uint64_t file_count =
         status.pending_count + status.blocked_count + status.on_request_count;

@@ -1,5 +1,6 @@
 // Drains and requests succeed only for the files that they have selected.
 #include <gmock/gmock.h>
+#include <gtest/gtest-spi.h>
 
 #include "base/tagged_codec.h"
 #include "truck/agent/io/testing/agent_fixture.h"
@@ -111,6 +112,42 @@ TEST_F(WaiterTest, RequestCountsAnOverwrittenFileAsLostAlsoAfterARestart) {
   spool_.write_file("a.mp4", "a later recording");
   start_agent();
   expect_request_counts(2, 1);
+}
+
+TEST_F(WaiterTest, DrainTellsAnAppendFromAnOverwrite) {
+  start_with_files({"appended", "overwritten", "both"});
+  EXPECT_EQ(poll_drain(3s).pending_count, 3U);
+  for (const char* name : {"appended", "both", "appended"}) {
+    spool_.append_to_file(name, " row");
+    EXPECT_EQ(poll_drain(5s).pending_count, 3U);
+  }
+  for (const char* name : {"overwritten", "both"}) spool_.write_file(name, "a longer recording");
+  save_files();
+  EXPECT_THAT(poll_drain(2min).files,
+              ElementsAre(FieldsAre("both", "deleted"), FieldsAre("overwritten", "deleted")));
+  EXPECT_THAT(list_complete_versions("appended"), ElementsAre("appended row row"));
+}
+
+TEST_F(WaiterTest, RequestTellsAnAppendFromAnOverwrite) {
+  request_clips();
+  run_agent(2min);
+  for (const char* name : {"a.mp4", "b.mp4", "a.mp4"}) {
+    spool_.append_to_file(name, " row");
+    run_agent(10s);
+  }
+  spool_.write_file("b.mp4", "a longer recording");
+  expect_request_counts(2, 1);
+  EXPECT_THAT(list_complete_versions("a.mp4"), ElementsAre("a.mp4 row row"));
+}
+
+// Open; see journal/waiter-identities.md.
+TEST_F(WaiterTest, DrainAcceptsAnAppendToALargeFile) {
+  spool_.write_file("large", std::string(17 * kMebibyte, 'a'));
+  start_with_files({});
+  EXPECT_EQ(poll_drain(3s).pending_count, 1U);
+  spool_.append_to_file("large", " row");
+  const std::uint64_t deleted_count = poll_drain(5s).deleted_count;
+  EXPECT_NONFATAL_FAILURE(EXPECT_EQ(deleted_count, 0U), "deleted_count");
 }
 
 TEST_F(WaiterTest, RequestFollowsARenamedFile) {

@@ -9,7 +9,8 @@ namespace {
 // A further drain replaces the one that was polled least recently, which then starts again.
 constexpr std::size_t kMaxDrainCount = 8;
 constexpr std::size_t kMaxListedCount = 20;  // For each cause.
-constexpr std::size_t kMaxListedPathSize = 1024;
+// They take up to 92 kB of a reply, and the listed paths about as much.
+constexpr std::size_t kMaxFingerprintCount = 3072;
 // Beyond its settle time: how long a drain waits for a file to be closed.
 constexpr Duration kWriterWaitTime = 3s;
 constexpr std::string_view kOnRequest = "on_request";
@@ -21,6 +22,16 @@ auto make_key(const FileStat& stat) {
 // Empty for a file whose writers have not been looked for.
 std::optional<bool> is_settled(FileState state) {
   return state == FileState::kSettling ? std::optional(false) : std::nullopt;
+}
+
+control::FileFingerprint make_fingerprint(const std::string& path, const FileStat& stat,
+                                          bool is_settled) {
+  const auto compute_hash = [](std::int64_t time_ns, std::uint64_t size) {
+    const std::string text = fmt::format("{} {}", time_ns, size);
+    return static_cast<std::uint32_t>(std::hash<std::string>()(text)) | 1U;
+  };
+  return {control::hash_unsaved_path(path), compute_hash(stat.birth_time_ns, 0),
+          compute_hash(stat.modification_time_ns, stat.size), is_settled, /*is_required=*/true};
 }
 
 FileState get_state(const Transfer& transfer) {
@@ -41,6 +52,7 @@ bool DrainTracker::start_drain(std::uint64_t id) {
   const auto [entry, is_new] =
       drains_.try_emplace(id, Drain{context_.now, context_.awaited_drop_count});
   entry->second.poll_time = context_.now;
+  if (is_new) entry->second.append_probe = std::make_unique<AppendProbe>(context_);
   return is_new;
 }
 
@@ -73,15 +85,36 @@ auto DrainTracker::Drain::find_file(const std::string& path, const FileStat& sta
   return files.end();
 }
 
+bool DrainTracker::Drain::check_growth(const std::string& path, const FileStat& stat) {
+  const auto entry = files.find(path);
+  if (entry == files.end()) return false;
+  AwaitedFile& file = entry->second;
+  if (!file.is_settled || !is_same_file(file.stat, stat) || is_unmodified(file.stat, stat))
+    return false;
+  const control::FileGrowth growth = append_probe->find_growth(path, stat);
+  const control::ContentVersion awaited_version{file.stat.size, file.stat.modification_time_ns};
+  if (std::ranges::count(growth.prefixes, awaited_version) > 0) {
+    file.stat = stat;
+    file.has_grown = true;
+  }
+  file.is_present |= growth.is_pending;
+  return growth.is_pending;
+}
+
 bool DrainTracker::Drain::update_file(const std::string& path, const QueuedFile& file,
                                       std::optional<bool> is_settled) {
+  const bool is_pending = check_growth(path, file.stat);
   const auto entry = find_file(path, file.stat);
-  if (entry == files.end()) return false;
+  if ((is_pending || entry != files.end()) && !file.is_optional())
+    append_probe->add_file(path, file);
+  if (entry == files.end()) return is_pending;
+  const bool has_grown = entry->second.has_grown;
   if (!is_same_file(entry->second.stat, file.stat))
     paths.emplace(make_key(file.stat), entry->first);
   entry->second = {.stat = file.stat,
                    .is_optional = file.is_optional(),
-                   .is_settled = is_settled.value_or(entry->second.is_settled)};
+                   .is_settled = has_grown || is_settled.value_or(entry->second.is_settled),
+                   .has_grown = has_grown};
   return true;
 }
 
@@ -117,6 +150,29 @@ void DrainTracker::Drain::release_ended_logs(const std::vector<Transfer*>& trans
   });
 }
 
+void DrainTracker::Drain::add_fingerprints(control::DrainStatus& status) const {
+  status.has_all_fingerprints = true;
+  const auto has_space = [&](bool is_required) {
+    const bool is_full = status.fingerprints.size() == kMaxFingerprintCount;
+    status.has_all_fingerprints &= !(is_full && is_required);
+    return !is_full;
+  };
+  // A log that was unsaved before the restart may be committed at the first reply.
+  for (const auto& [id, log] : logs) {
+    const bool is_required = !log.is_committed && !log.source.is_optional;
+    if (has_space(is_required)) {
+      status.fingerprints.push_back(
+          {.path_hash = control::hash_unsaved_path(log.path), .is_required = is_required});
+    }
+  }
+  for (const auto& [key, file] : files) {
+    if (file.is_present && !file.is_optional && has_space(/*is_required=*/true)) {
+      status.fingerprints.push_back(
+          make_fingerprint(key.substr(0, key.find('\0')), file.stat, file.is_settled));
+    }
+  }
+}
+
 void DrainTracker::take_snapshot(Drain& drain) const {
   drain.snapshot_time = context_.now;
   drain.drop_count = context_.awaited_drop_count - drain.drop_count;
@@ -144,10 +200,11 @@ void DrainTracker::handle_saved_file(const Transfer& transfer) {
   for (auto& [id, drain] : drains_) {
     if (const Generation* log = transfer.get_generation()) {
       drain.update_log(transfer, *log);
-    } else if (const auto file = drain.find_file(transfer.get_path(), transfer.get_file().stat);
-               file != drain.files.end()) {
-      drain.files.erase(file);
+      continue;
     }
+    drain.check_growth(transfer.get_path(), transfer.get_file().stat);
+    const auto file = drain.find_file(transfer.get_path(), transfer.get_file().stat);
+    if (file != drain.files.end()) drain.files.erase(file);
   }
 }
 
@@ -184,7 +241,7 @@ control::DrainStatus DrainTracker::update_drain(std::uint64_t id,
   std::map<std::string_view, std::size_t> counts;
   const auto list_file = [&](const std::string& path, std::string_view cause) {
     if (++counts[cause] <= kMaxListedCount)
-      status.files.push_back({path.substr(0, kMaxListedPathSize), std::string(cause)});
+      status.files.push_back({path.substr(0, control::kMaxListedPathSize), std::string(cause)});
   };
   const auto add_file = [&](const std::string& path, const QueuedFile& file, FileState state) {
     const std::string_view cause = find_obstacle(drain, file, state);
@@ -220,6 +277,8 @@ control::DrainStatus DrainTracker::update_drain(std::uint64_t id,
     list_file("(expendable files that the agent's log names)", control::kDeletedCause);
   }
   status.blocked_count += status.deleted_count;
+  drain.add_fingerprints(status);
+  drain.append_probe->start_round();
   // A file may be between two of its observations, as during a rename.
   if (!is_complete && status.pending_count == 0) status.pending_count = 1;
   return status;

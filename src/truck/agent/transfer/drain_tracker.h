@@ -3,6 +3,7 @@
 
 #include <map>
 
+#include "truck/agent/spool/append_probe.h"
 #include "truck/agent/transfer/dispatcher.h"
 #include "truck/control/local_messages.h"
 
@@ -36,6 +37,7 @@ class DrainTracker {
     bool is_optional = false;  // It is held or temporary, so its program may delete it.
     bool is_present = true;    // In the running update.
     bool is_settled = false;   // So a later write replaces its content.
+    bool has_grown = false;    // Since it has settled.
   };
   struct AwaitedLog {
     std::string path;
@@ -54,7 +56,10 @@ class DrainTracker {
     AwaitedFiles files;
     std::multimap<FileKey, std::string> paths;  // May have outdated entries.
     std::map<std::uint64_t, AwaitedLog> logs;   // By capture id.
+    std::unique_ptr<AppendProbe> append_probe;
 
+    // Returns true while a change of the awaited file at `path` may still prove to be an append.
+    bool check_growth(const std::string& path, const FileStat& stat);
     AwaitedFiles::iterator add_file(const std::string& path, const AwaitedFile& file);
     AwaitedFiles::iterator find_file(const std::string& path, const FileStat& stat);
     // Returns false unless the drain covers the file.
@@ -64,6 +69,7 @@ class DrainTracker {
     bool update_log(const Transfer& transfer, const Generation& log);
     // Their sources may continue as ordinary files, or as other generations.
     void release_ended_logs(const std::vector<Transfer*>& transfers);
+    void add_fingerprints(control::DrainStatus& status) const;
   };
 
   void take_snapshot(Drain& drain) const;

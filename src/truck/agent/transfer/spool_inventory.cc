@@ -14,6 +14,8 @@ using control::SpoolFileView;
 constexpr std::uint8_t kMaxRequestedFailureCount = 7;
 // A visit of one file takes about a thousandth of this.
 constexpr Duration kIntervalPerFile = 100us;
+// Covers the error of a server's time.
+constexpr Duration kWriteTimeMargin = 1min;
 
 SpoolFileView make_view(const std::string& path, const std::string& name, const QueuedFile& file,
                         FileStatus status) {
@@ -105,9 +107,9 @@ bool SpoolInventory::is_requested(const std::string& path, const QueuedFile& fil
 }
 
 void SpoolInventory::handle_saved_file(const Transfer& transfer) {
-  if (is_gap_record(transfer) ||
-      !context_.requests.record_saved_file(make_view(transfer), read_clocks()))
-    return;
+  SpoolFileView view = make_view(transfer);
+  view.growth = append_probe_.find_growth(view.path, transfer.get_file().stat);
+  if (is_gap_record(transfer) || !context_.requests.record_saved_file(view, read_clocks())) return;
   // In the same write as the file's completion.
   context_.store.set_requests(context_.requests.get_state());
 }
@@ -158,11 +160,15 @@ void SpoolInventory::start_writer_probes(TimePoint scan_start_time) {
   for (const auto& [path, entry] : backlog_.get_entries()) {
     if (needs_all_files || entry.file.rule->is_on_request || entry.file.is_requested)
       writer_probe_.add_file(path, entry.file);
+    if (entry.file.is_requested) append_probe_.add_file(path, entry.file);
   }
   for (const Transfer* transfer : dispatcher_.list_transfers()) {
     if (needs_all_files && transfer->get_generation() == nullptr && !transfer->has_record())
       writer_probe_.add_file(transfer->get_path(), transfer->get_file());
+    if (transfer->get_file().is_requested && transfer->get_generation() == nullptr)
+      append_probe_.add_file(transfer->get_path(), transfer->get_file());
   }
+  append_probe_.start_round();
   writer_probe_.start_round(needs_all_files ? scan_start_time : TimePoint::min());
 }
 
@@ -170,7 +176,20 @@ SpoolFileView SpoolInventory::add_writer_state(SpoolFileView view, const QueuedF
   view.has_writer = writer_probe_.has_writer(view.path, file.stat);
   view.may_change &= context_.now < file.modification_time + file.settle_time ||
                      writer_probe_.may_have_writer(view.path, file);
+  view.growth = append_probe_.find_growth(view.path, file.stat);
+  if (!view.has_writer && !view.log_number && file.rule->is_on_request &&
+      file.stat.modification_time_ns < upload::kMinSetClockTimeNs)
+    view.latest_write_time_ns = find_latest_write_time_ns(view.path, file.stat);
   return view;
+}
+
+// The first call for a file records its discovery.
+std::optional<std::int64_t> SpoolInventory::find_latest_write_time_ns(const std::string& path,
+                                                                      const FileStat& stat) const {
+  const ClockReading clock = read_clocks_();
+  const Duration age = compute_persistent_age(context_.store, path, stat, clock);
+  if (!clock.is_confirmed) return std::nullopt;
+  return (std::chrono::seconds(clock.unix_seconds.value()) - age + kWriteTimeMargin).count();
 }
 
 void SpoolInventory::apply_requests() {

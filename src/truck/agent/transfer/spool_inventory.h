@@ -1,6 +1,7 @@
 // Looks at all unsaved files together: to match them with requests, and to summarize them.
 #pragma once
 
+#include "truck/agent/spool/append_probe.h"
 #include "truck/agent/spool/writer_probe.h"
 #include "truck/agent/state/file_ages.h"
 #include "truck/agent/transfer/dispatcher.h"
@@ -32,12 +33,15 @@ class SpoolInventory {
   void start_writer_probes(TimePoint scan_start_time);
   [[nodiscard]] control::SpoolFileView add_writer_state(control::SpoolFileView view,
                                                         const QueuedFile& file) const;
+  [[nodiscard]] std::optional<std::int64_t> find_latest_write_time_ns(const std::string& path,
+                                                                      const FileStat& stat) const;
 
   SpoolContext& context_;
   Backlog& backlog_;
   Dispatcher& dispatcher_;
   const std::function<ClockReading()>& read_clocks_;
   WriterProbe writer_probe_{context_};
+  AppendProbe append_probe_{context_};
   control::SpoolSummary summary_;
   TimePoint request_time_;  // Of the last list.
   TimePoint next_update_time_;
