@@ -22,11 +22,8 @@ constexpr ExponentialBackoff kReservationBackoff{.first_delay = 2s, .max_delay =
 // How long --once and a new state wait for a connection, and --once then for a document.
 constexpr Duration kConnectionWaitTime = 10s;
 constexpr Duration kDocumentWaitTime = 1500ms;
-// A new state uploads without its orders if only the control connection fails, since that one
-// tolerates less delay.
+// From this count on, an agent without its orders reports that only the control connection fails.
 constexpr unsigned kMaxUploadOnlyCount = 120;
-// --once ends after ClientConfig::progress_timeout.
-constexpr unsigned kMaxSingleRunUploadOnlyCount = 40;
 // From this count on, the control connection waits longer for its SYN-ACK.
 constexpr unsigned kLongTimeoutUploadOnlyCount = 10;
 constexpr Duration kInstallationRetryInterval = 1h;
@@ -162,7 +159,10 @@ std::optional<Error> RemoteControl::find_conflict() const {
                  fmt::format("no file is uploaded while the {} cannot be applied: {}",
                              control::get_document_name(slot.kind), slot.error)};
   }
-  return std::nullopt;
+  if (has_orders() || upload_only_count_ < kMaxUploadOnlyCount) return std::nullopt;
+  return Error{ErrorCause::kUnavailable,
+               "no file is uploaded until the fleet's orders have arrived, and only the connection "
+               "for them fails; see the servers' logs"};
 }
 
 // A server sends its documents before it confirms the Subscribe.
@@ -184,10 +184,7 @@ void RemoteControl::check_first_subscription() {
 }
 
 void RemoteControl::update_permissions() {
-  const bool is_unknown =
-      channel_ && !has_orders() &&
-      upload_only_count_ <
-          (context_.config.runs_once ? kMaxSingleRunUploadOnlyCount : kMaxUploadOnlyCount);
+  const bool is_unknown = channel_ && !has_orders();
   if (channel_) {
     channel_->set_long_connect_timeout(is_unknown &&
                                        upload_only_count_ >= kLongTimeoutUploadOnlyCount);
@@ -272,7 +269,9 @@ Expected<> RemoteControl::handle_message(const upload::ServerMessage& message) {
   const upload::TruckDocument& document = **result;
   activity_time_ = context_.now;
   if (document.id.kind == DocumentKind::kRequests) {
-    HAUL_TRY(pipeline_->set_requests(document));
+    // The connection must still deliver the configuration, without which a new state waits.
+    if (const Expected<> outcome = pipeline_->set_requests(document); !outcome)
+      spdlog::error("ignoring the servers' requests: {}", outcome.error().message);
   } else if (document.id.kind == DocumentKind::kListingOrder) {
     lister_.handle_order(document.id.version);
   } else if (is_configuration_kind(document.id.kind)) {
@@ -374,6 +373,8 @@ void RemoteControl::send_updates(const upload::TruckReport& report, std::int64_t
   if (is_uploading && channel_->get_connection() == nullptr &&
       upload_only_count_ < kMaxUploadOnlyCount) {
     ++upload_only_count_;
+    if (upload_only_count_ == kMaxUploadOnlyCount && !has_orders())
+      spdlog::error("{}", find_conflict().value().message);
   }
   record_reported_quotas(unix_seconds);
   if (channel_->get_connection() == nullptr) return;

@@ -43,7 +43,7 @@ class RemoteControl final : public Task {
   [[nodiscard]] const upload::ReportStamp& get_base_stamp() const {
     return stamper_.get_base_stamp();
   }
-  // The rejection of a configuration that keeps a new state from uploading.
+  // Why a new state does not upload: it rejects its configuration, or cannot fetch it.
   [[nodiscard]] std::optional<Error> find_conflict() const;
   // For AgentConfig::runs_once: no exchange with a server is under way.
   [[nodiscard]] bool is_idle() const;

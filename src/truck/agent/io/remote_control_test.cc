@@ -294,6 +294,24 @@ TEST_F(RemoteControlTest, LateObservationOfARemovedFileIsNotCounted) {
   EXPECT_THAT(report_.requests, ElementsAre(upload::RequestReport{1, 1, 5, 1, true}));
 }
 
+TEST_F(RemoteControlTest, RequestByTimeSelectsAFileOfAnUnsetClockUnlessItWasSeenBefore) {
+  const auto write_undated_file = [this](const std::string& name) {
+    spool_.write_file(name, name);
+    last_write_time(spool_.directory / name,
+                    std::chrono::file_clock::from_sys(std::chrono::sys_seconds(5min)));
+  };
+  write_undated_file("earlier.mp4");
+  start_agent();
+  run_agent(1h);
+  write_undated_file("incident.mp4");
+  run_agent(2min);
+  const Duration since = std::chrono::seconds(tls::kSimulatedWallTime.seconds) + 59min;
+  send_requests({{1, "*.mp4", since.count(), (since + 5min).count()}});
+  ASSERT_TRUE(wait_until_done(2min));
+  EXPECT_THAT(report_.requests, ElementsAre(upload::RequestReport{1, 1, 12, 1, true}));
+  EXPECT_THAT(list_complete_versions("incident.mp4"), ElementsAre("incident.mp4"));
+}
+
 TEST_F(RemoteControlTest, NewStateUploadsNothingBeforeItHasItsConfiguration) {
   config_.spool.rules.rules.clear();
   apply_settings_ = [this](const control::RemoteSettings&, bool) -> Expected<> {
@@ -367,14 +385,29 @@ TEST_F(RemoteControlTest, SingleRunFetchesItsConfigurationDespiteALongRoundTrip)
   EXPECT_TRUE(has_configuration);
 }
 
-TEST_F(RemoteControlTest, SingleRunUploadsIfOnlyTheControlConnectionFails) {
+TEST_F(RemoteControlTest, SingleRunUploadsDespiteAMalformedRequestList) {
   config_.runs_once = true;
   documents_ = {std::make_shared<upload::TruckDocument>(
       upload::TruckDocument{{DocumentKind::kRequests, 1}, Buffer(100, Buffer::value_type{0xff})})};
   spool_.write_file("other", "content");
   start_agent();
-  EXPECT_FALSE(run_agent(30s, [this] { return !spool_.has_file("other"); }));
   EXPECT_TRUE(run_agent(30s, [this] { return !spool_.has_file("other"); }));
+}
+
+TEST_F(RemoteControlTest, NewStateUploadsNothingWhileOnlyTheControlConnectionFails) {
+  // The agent ends a connection that delivers a document of this size.
+  documents_ = {std::make_shared<upload::TruckDocument>(
+      upload::TruckDocument{{DocumentKind::kFleetConfiguration, 1}, Buffer(2 * kMebibyte)})};
+  spool_.write_file("other", "content");
+  for (const bool runs_once : {true, false}) {
+    config_.runs_once = runs_once;
+    start_agent();
+    EXPECT_EQ(run_agent(10min, [&] { return runs_once && agent_->poll_drained(now_); }), runs_once);
+    EXPECT_TRUE(agent_->report_outcome().error().is_temporary());
+    EXPECT_THAT(get_ingest().contents, IsEmpty());
+  }
+  documents_.clear();
+  EXPECT_TRUE(run_agent(30min, [this] { return !spool_.has_file("other"); }));
 }
 
 TEST_F(RemoteControlTest, ExhaustedLinkConnectsAgainAfterAnOutageHasUsedItsAllowance) {
