@@ -25,7 +25,13 @@ The version has 32 bits of seconds above 21 bits of the former hash. The time is
 truck with a later time keeps its configuration. So does one whose time precedes the creation of every layer, until a group of it is set: otherwise the first label after a
 rebuild would withdraw its group. An equal hash is sent again only after a write of the truck's own group or labels, which repeats an order and covers a collision of hashes.
 
-What remains: after a restore from an old backup, a new label or rollout also sends the backup's version of the truck's groups. The manual gives the order of the steps.
+After a restore from an old backup, a new label dated the backup's layers later than the truck's version, and sent them. If the truck's version is later than every layer that it may have had, its hash
+must be that of some combination of these layers. The server tries each value of the changed labels, up to 2,048 combinations, and otherwise leaves the truck `pending` until a group is set
+(`NewLabelAfterARestoreBringsBackNoEarlierConfiguration`). A label that stores its predecessor's time was rejected: a second label would hide the first. Cost: a truck from another cluster also stays `pending`
+until a group is set.
+
+What remains: a new rollout still sends the backup's version of the truck's groups (`RolloutAfterARestoreBringsBackNoEarlierConfiguration`, an expected failure). The server keeps no earlier text of a layer,
+so it cannot tell which layer explains the truck's hash. A fix needs a hash for each layer in the truck's subscription. The manual gives the order of the steps.
 
 ## One write ends a rollout
 

@@ -2,6 +2,7 @@
 // to the settings that a truck runs.
 #include <absl/strings/str_replace.h>
 #include <absl/time/clock.h>
+#include <gtest/gtest-spi.h>
 
 #include "server/fleet/group_service.h"
 #include "server/fleet/order_gate.h"
@@ -280,6 +281,49 @@ TEST_F(ConfigurationDeliveryTest, TruckKeepsItsGroupAfterARestoreFromAnOlderBack
   EXPECT_THAT(truck.history, ElementsAre("|old", "|new"));
   set_group(kLeeds, "newest");
   EXPECT_EQ(truck.history.back(), "|newest");
+}
+
+TEST_F(ConfigurationDeliveryTest, NewLabelAfterARestoreBringsBackNoEarlierConfiguration) {
+  Truck& truck = start_truck_in_group();
+  set_group({{"camera", "rear"}}, "rear");
+  const DocumentTable backup = hosts_["0"].disk;
+  set_group(kLeeds, "new");
+  replace_disks(backup);
+  set_labels("truck", {{"camera", "rear"}});
+  set_labels("truck", kLeeds);
+  EXPECT_THAT(truck.history, ElementsAre("|old", "|new"));
+  EXPECT_EQ(read_group_report("truck").state, "pending");
+  set_group(kLeeds, "new");
+  EXPECT_THAT(truck.history, ElementsAre("|old", "|new", "|rear+new"));
+}
+
+// Open; see journal/configuration_order.md.
+TEST_F(ConfigurationDeliveryTest, RolloutAfterARestoreBringsBackNoEarlierConfiguration) {
+  Truck& truck = start_truck_in_group();
+  const DocumentTable backup = hosts_["0"].disk;
+  set_group(kLeeds, "new");
+  replace_disks(backup);
+  set_group({}, "rollout", 100);
+  EXPECT_NONFATAL_FAILURE(EXPECT_THAT(truck.history.back(), testing::EndsWith("new")), "old");
+}
+
+TEST_F(ConfigurationDeliveryTest, OfflineTruckFollowsLabelsThatAreLaterThanAllGroups) {
+  set_fleet("base");
+  set_group({}, "rollout", 100);
+  set_group(kLeeds, "leeds");
+  set_group(kYork, "york");
+  set_group({{"camera", "rear"}, {"depot", "leeds"}}, "rear");
+  set_labels("truck", {{"camera", "rear"}, {"depot", "leeds"}});
+  Truck& truck = start_truck("truck");
+  run_for(2s);
+  move_truck(truck, "");
+  set_fleet("final");
+  set_labels("truck", {{"camera", "front"}, {"depot", "hull"}});
+  set_labels("truck", kYork);
+  move_truck(truck, "0");
+  run_for(5s);
+  set_labels("truck", kLeeds);
+  EXPECT_THAT(truck.history, ElementsAre("base|rollout+leeds+rear", "final|york", "final|leeds"));
 }
 
 TEST_F(ConfigurationDeliveryTest, ServerWithADamagedFileWithdrawsNoGroup) {

@@ -10,6 +10,9 @@ namespace haul::fleet {
 namespace {
 
 constexpr std::size_t kMaxCachedAssignmentCount = 1024;
+// With more combinations of replaced labels, a held version counts as known.
+constexpr std::size_t kMaxPossibleHashCount = 2048;
+constexpr std::size_t kMaxCachedHashSetCount = 64;
 constexpr std::int64_t kMaxWriteLeadSeconds = 86'400;
 
 // Of a document's version, which a stolen server key may have forged.
@@ -69,6 +72,7 @@ std::optional<std::string> GroupIndex::update_document(const Document& document)
 
 void GroupIndex::update_layer(const Document& document) {
   contents_.clear();
+  possible_hashes_.clear();
   std::erase_if(layers_, [&](const Layer& layer) { return layer.key == document.key; });
   auto layer = decode_tagged<admin::GroupLayer>(Bytes(document.content));
   if (!layer) return;
@@ -164,10 +168,9 @@ auto GroupIndex::get_assignment(const std::string& truck, std::uint64_t held_ver
     // A later order for the fleet ends a rollout to it, even one that the servers have lost.
     const bool has_ended =
         has_only_fleet_layers(held) && held.unix_seconds < get_write_seconds(fleet_order_version);
-    assignment.relation =
-        has_ended || is_version_known(held, assignment.version, truck_labels, has_group)
-            ? Relation::kDifferent
-            : Relation::kUnknown;
+    const bool is_known = is_version_known(held, assignment.version, truck_labels, has_group) &&
+                          (content.hash == 0 || !has_lost_content(held, truck, truck_labels));
+    assignment.relation = has_ended || is_known ? Relation::kDifferent : Relation::kUnknown;
   }
   for (const std::size_t index : indexes) {
     const Layer& layer = layers_[index];
@@ -206,6 +209,68 @@ bool GroupIndex::is_version_known(GroupVersion held, GroupVersion assigned,
   return held.hash == 0 || has_group || has_layer([&](const Layer& layer) {
            return get_write_seconds(layer.creation_version) <= held.unix_seconds;
          });
+}
+
+// After a restore, a new label dates the backup's layers later than the held version. The labels
+// that it has replaced are unknown, so each of their possible values is tried.
+bool GroupIndex::has_lost_content(GroupVersion held, const std::string& truck,
+                                  const TruckLabels& truck_labels) const {
+  std::vector<std::string> changed_keys;
+  bool has_later_label = false;
+  for (const auto& [key, version] : truck_labels.versions) {
+    if (!selector_keys_.contains(key) || get_write_seconds(version) < held.unix_seconds) continue;
+    changed_keys.push_back(key);
+    has_later_label |= get_write_seconds(version) > held.unix_seconds;
+  }
+  if (held.hash == 0 || !has_later_label) return false;
+  const auto may_have_had_label = [&](const upload::Label& label) {
+    return std::ranges::count(changed_keys, label.key) > 0 ||
+           std::ranges::count(truck_labels.labels, label) > 0;
+  };
+  std::vector<std::size_t> indexes;
+  for (std::size_t index = 0; index < layers_.size(); ++index) {
+    const Layer& layer = layers_[index];
+    if (!std::ranges::all_of(layer.selector, may_have_had_label)) continue;
+    // The held version may have an earlier text of this layer.
+    if (get_write_seconds(layer.version) >= held.unix_seconds) return false;
+    if (!layer.text.empty() && layer.stop_cause.empty() &&
+        is_in_rollout(truck, layer.percent.value_or(100)))
+      indexes.push_back(index);
+  }
+  const auto [entry, is_new] = possible_hashes_.try_emplace({indexes, changed_keys});
+  if (is_new) add_possible_hashes(indexes, changed_keys, entry->second);
+  const bool is_lost =
+      entry->second.size() <= kMaxPossibleHashCount && !entry->second.contains(held.hash);
+  if (possible_hashes_.size() > kMaxCachedHashSetCount) possible_hashes_.clear();
+  return is_lost;
+}
+
+void GroupIndex::add_possible_hashes(std::vector<std::size_t> indexes,
+                                     std::span<const std::string> keys,
+                                     std::multiset<std::uint64_t>& hashes) const {
+  if (hashes.size() > kMaxPossibleHashCount) return;
+  if (keys.empty()) {
+    hashes.insert(join_layers(indexes).hash);
+    // The fleet's configuration ends its rollout without a write of that layer.
+    if (std::erase_if(indexes,
+                      [this](std::size_t index) { return layers_[index].selector.empty(); }))
+      hashes.insert(join_layers(indexes).hash);
+    return;
+  }
+  const auto find_value = [&](std::size_t index) {
+    const upload::Labels& selector = layers_[index].selector;
+    const auto label = std::ranges::find(selector, keys.front(), &upload::Label::key);
+    return label == selector.end() ? std::nullopt : std::optional<std::string_view>(label->value);
+  };
+  std::set<std::optional<std::string_view>> values{std::nullopt};
+  for (const std::size_t index : indexes) values.insert(find_value(index));
+  for (const auto& value : values) {
+    std::vector<std::size_t> matches;
+    std::ranges::copy_if(indexes, std::back_inserter(matches), [&](std::size_t index) {
+      return !find_value(index) || find_value(index) == value;
+    });
+    add_possible_hashes(std::move(matches), keys.subspan(1), hashes);
+  }
 }
 
 auto GroupIndex::join_layers(const std::vector<std::size_t>& indexes) const -> Content {

@@ -4,6 +4,7 @@
 
 #include <mutex>
 #include <set>
+#include <span>
 
 #include "server/api/group_protocol.h"
 #include "server/fleet/document_table.h"
@@ -89,6 +90,12 @@ class GroupIndex {
   [[nodiscard]] Content join_layers(const std::vector<std::size_t>& indexes) const;
   [[nodiscard]] bool is_version_known(GroupVersion held, GroupVersion assigned,
                                       const TruckLabels& truck, bool has_group) const;
+  // Whether `held` has a text that is later than each layer which the truck may have had.
+  [[nodiscard]] bool has_lost_content(GroupVersion held, const std::string& truck,
+                                      const TruckLabels& truck_labels) const;
+  // Of the contents that the layers at `indexes` give, for all values of the labels with `keys`.
+  void add_possible_hashes(std::vector<std::size_t> indexes, std::span<const std::string> keys,
+                           std::multiset<std::uint64_t>& hashes) const;
 
   mutable std::mutex mutex_;
   std::map<std::string, TruckLabels> trucks_;
@@ -97,6 +104,10 @@ class GroupIndex {
   std::uint64_t fleet_version_ = 0;
   std::uint64_t max_unix_seconds_ = UINT64_MAX;
   mutable std::map<std::vector<std::size_t>, Content> contents_;  // By the indexes of their layers.
+  // By the arguments of add_possible_hashes().
+  mutable std::map<std::pair<std::vector<std::size_t>, std::vector<std::string>>,
+                   std::multiset<std::uint64_t>>
+      possible_hashes_;
 };
 
 }  // namespace haul::fleet
