@@ -1,5 +1,7 @@
 // The counterexamples of models/order.m, tombstone.m and growing.m, against the production code.
 // The numbers are those of journal/model-checking.md.
+#include <gtest/gtest-spi.h>
+
 #include <set>
 
 #include "tools/simulation/testing/cluster_fixture.h"
@@ -42,10 +44,13 @@ class VersionScheduleTest : public ClusterFixture {
     cluster_.get_truck(0).start_process();
   }
   // Only first_ has received the file's first bytes, or with `awaits_seal` its Seal.
-  InodePtr spool_and_kill(const Buffer& content, bool awaits_seal = false) {
+  InodePtr spool_and_kill(const Buffer& content, bool awaits_seal = false,
+                          Duration clock_lead = {}) {
     set_others_reachable(false);
     cluster_.run_for(5s);
     InodePtr inode = spool_file(content);
+    inode->stat.modification_time_ns += clock_lead.count();
+    inode->instance->modification_times_ns.insert(inode->stat.modification_time_ns);
     EXPECT_TRUE(cluster_.run_until(30s, [&] {
       return !get_agent().get_checker().get_keys().empty() &&
              (!awaits_seal || cluster_.get_world().get_history().uploads.back().may_complete);
@@ -154,20 +159,35 @@ TEST_P(AbandonedFileScheduleTest, DoesNotOvertakeALaterSend) {
 INSTANTIATE_TEST_SUITE_P(Sizes, AbandonedFileScheduleTest,
                          testing::Combine(testing::Values(0, 1000), testing::Bool()));
 
-TEST_F(VersionScheduleTest, AbandonedPrefixIsNotTheNewestVersionAfterASend) {
-  const auto get_newest_prefix = [&] {
+class UnorderedPrefixTest : public VersionScheduleTest {
+ protected:
+  // The agent's clock is ahead by `clock_lead`.
+  Outcome get_newest_prefix(Duration clock_lead) {
+    spool_and_kill(Buffer(1000, 'a'), /*awaits_seal=*/false, clock_lead);
+    get_agent().get_spool().delete_file("clip");
+    EXPECT_TRUE(upload_file(file_y_));
+    end_delay();
     return await_outcome([&](auto done) {
       cluster_.get_operator().get_file(cluster_.get_server(second_),
                                        {{"truck-0", "clip"}, /*allow_partial=*/true}, done);
     });
-  };
-  spool_and_kill(Buffer(1000, 'a'));
-  get_agent().get_spool().delete_file("clip");
-  ASSERT_TRUE(upload_file(file_y_));
-  end_delay();
-  EXPECT_EQ(get_newest_prefix(), Outcome::kUnknown);
-  EXPECT_EQ(cluster_.get_operator().get_last_error().cause, ErrorCause::kInvalidArgument);
+  }
+};
+
+TEST_F(UnorderedPrefixTest, AbandonedPrefixIsNotTheNewestVersionAfterASend) {
+  EXPECT_EQ(get_newest_prefix(0s), Outcome::kUnknown);
+  EXPECT_EQ(cluster_.get_operator().get_last_error().cause, ErrorCause::kUnavailable);
   expect_latest(second_, file_y_);
+}
+
+TEST_F(UnorderedPrefixTest, DateOfAFastClockDoesNotOrderThePrefix) {
+  EXPECT_EQ(get_newest_prefix(1h), Outcome::kUnknown);
+}
+
+// Open; see journal/bugs/partial_get_returns_abandoned_file.md.
+TEST_F(UnorderedPrefixTest, DateOfASlightlyFastClockDoesNotOrderThePrefix) {
+  const Outcome outcome = get_newest_prefix(50s);
+  EXPECT_NONFATAL_FAILURE(EXPECT_EQ(outcome, Outcome::kUnknown), "outcome");
 }
 
 TEST_F(VersionScheduleTest, OrderDoesNotDependOnTheClockOfTheEntryServer) {

@@ -7,6 +7,7 @@
 #include "server/cluster/quorum/read_operation.h"
 #include "server/cluster/quorum/removal.h"
 #include "server/storage/upgrade_ordinals.h"
+#include "upload/protocol/recording.h"
 
 namespace haul::cluster {
 namespace {
@@ -94,12 +95,15 @@ Expected<> check_prefix_order(const catalog::VersionFilter& filter, const Catalo
   const std::int64_t save_unix_seconds = previous->get_save_time().unix_seconds;
   // That date has whole seconds. Within its second, the dates of the two files decide.
   const std::int64_t time_ns = get_state(selected).modification_time_ns;
-  if (save_unix_seconds == 0 || std::pair(Duration(time_ns) / 1s, time_ns) >
-                                    std::pair(save_unix_seconds, previous->modification_time_ns)) {
+  const bool is_later = std::pair(Duration(time_ns) / 1s, time_ns) >
+                        std::pair(save_unix_seconds, previous->modification_time_ns);
+  // The date of a clock that is ahead shows nothing.
+  if (save_unix_seconds == 0 ||
+      (is_later && !upload::follows_save(time_ns, selected.get_save_time().unix_seconds))) {
     return {};
   }
   return make_error(
-      ErrorCause::kInvalidArgument,
+      ErrorCause::kUnavailable,
       "the newest version of {} is unknown, since its agent may have abandoned upload "
       "{} before upload {} was sent; select one by its upload id",
       catalog::describe_filter(filter), to_hex(selected.key.upload_id),
