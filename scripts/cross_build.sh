@@ -10,7 +10,7 @@ sysroot=$PWD/build/arm64-sysroot
 libraries=(libabsl-dev libboost-dev libc6-dev libcli11-dev libcurl4-openssl-dev libexpected-dev
   libfmt-dev libgmock-dev libisal-dev libmnl-dev libpugixml-dev librapidcheck-dev libspdlog-dev libssl-dev
   libtomlplusplus-dev nlohmann-json3-dev prometheus-cpp-dev zlib1g-dev libprotozero-dev libzstd-dev
-  libbz2-dev liblzma-dev rapidjson-dev)
+  libbz2-dev liblzma-dev libunistring-dev rapidjson-dev)
 truck_layers=(
   base os/config os/runtime transport/wire transport/congestion transport/tcp transport/mptcp
   transport/tls transport/io upload/protocol upload/client truck/source truck/send truck/agent

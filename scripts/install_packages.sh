@@ -9,7 +9,7 @@ build_packages=(
   libexpected-dev libfmt-dev libgmock-dev libgtest-dev libisal-dev libmnl-dev libprotozero-dev
   libpugixml-dev libspdlog-dev libssl-dev libtomlplusplus-dev libzstd-dev nlohmann-json3-dev
   rapidjson-dev libmimalloc2.0
-  libbz2-dev liblzma-dev prometheus-cpp-dev zlib1g-dev
+  libbz2-dev liblzma-dev libunistring-dev prometheus-cpp-dev zlib1g-dev
 )
 if [ "$(uname -m)" = x86_64 ]; then build_packages+=(libipsec-mb-dev); fi
 demo_packages=("${build_packages[@]}" python3)

@@ -252,8 +252,10 @@ bool PathPattern::Glob::has_wildcard() const {
 bool PathPattern::Glob::matches_path(const std::string& path, MatchUnit unit) const {
   // For a path without a slash, npos + 1 is 0.
   const char* subject = &path[is_anchored ? 0 : path.rfind('/') + 1];
-  return unit == MatchUnit::kByte ? ::fnmatch(text.c_str(), subject, 0) == 0
-                                  : matches_utf8_glob(text.c_str(), subject);
+  if (unit == MatchUnit::kByte) return ::fnmatch(text.c_str(), subject, 0) == 0;
+  return matches_utf8_glob(text.c_str(), subject) ||
+         (has_non_ascii_byte(subject) &&
+          matches_utf8_glob(compose_accents(text).c_str(), compose_accents(subject).c_str()));
 }
 
 bool PathPattern::matches_entry(const std::string& path, bool is_directory) const {
@@ -298,7 +300,11 @@ bool PathPattern::may_match_below(std::string_view directory) const {
     const std::size_t wildcard_index = glob.text.find_first_of(kWildcards);
     const std::string prefix =
         wildcard_index == kNoIndex ? glob.text + '/' : glob.text.substr(0, wildcard_index);
-    return !glob.is_anchored || prefix.starts_with(directory) || directory.starts_with(prefix);
+    const auto is_on_path = [](std::string_view left, std::string_view right) {
+      return left.starts_with(right) || right.starts_with(left);
+    };
+    return !glob.is_anchored || is_on_path(prefix, directory) ||
+           is_on_path(compose_accents(prefix), compose_accents(directory));
   });
 }
 

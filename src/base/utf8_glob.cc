@@ -1,10 +1,14 @@
 #include "base/utf8_glob.h"
 
 #include <fnmatch.h>
+#include <uninorm.h>
+#include <unistr.h>
 
 #include <algorithm>
 #include <bit>
+#include <cstdlib>
 #include <cstring>
+#include <memory>
 #include <set>
 #include <string>
 #include <string_view>
@@ -54,9 +58,20 @@ std::string encode_by_rank(std::string_view text, const std::set<std::string_vie
 
 }  // namespace
 
+std::string compose_accents(std::string_view text) {
+  const auto* bytes = reinterpret_cast<const std::uint8_t*>(text.data());
+  if (!has_non_ascii_byte(text) || ::u8_check(bytes, text.size()) != nullptr)
+    return std::string(text);
+  std::size_t size = 0;
+  const std::unique_ptr<std::uint8_t, decltype(&std::free)> result(
+      ::u8_normalize(UNINORM_NFC, bytes, text.size(), nullptr, &size), &std::free);
+  return std::string(result ? std::string_view(reinterpret_cast<char*>(result.get()), size) : text);
+}
+
+bool has_non_ascii_byte(std::string_view text) { return !std::ranges::all_of(text, is_ascii_byte); }
+
 bool matches_utf8_glob(const char* glob, const char* text) {
-  if (std::strpbrk(glob, "?[") != nullptr &&
-      !std::ranges::all_of(std::string_view(text), is_ascii_byte)) {
+  if (std::strpbrk(glob, "?[") != nullptr && has_non_ascii_byte(text)) {
     std::set<std::string_view> alphabet;
     for (const std::string_view character : split_characters(glob)) {
       if (!is_ascii_byte(character.front())) alphabet.insert(character);

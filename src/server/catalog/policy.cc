@@ -9,6 +9,7 @@
 #include "base/sha256.h"
 #include "base/tagged_codec.h"
 #include "base/text.h"
+#include "base/utf8_glob.h"
 
 namespace haul::catalog {
 namespace {
@@ -37,7 +38,11 @@ bool has_path_root(std::string_view name) {
 }
 
 bool has_name_prefix(const std::string& name, const std::string& prefix) {
-  return name.starts_with(prefix) || remove_rotation_time(name).value_or("").starts_with(prefix);
+  const auto has_prefix = [&](const std::string& text) {
+    return text.starts_with(prefix) || (has_non_ascii_byte(prefix) &&
+                                        compose_accents(text).starts_with(compose_accents(prefix)));
+  };
+  return has_prefix(name) || has_prefix(remove_rotation_time(name).value_or(""));
 }
 
 }  // namespace
@@ -61,7 +66,11 @@ std::vector<std::string> Hold::list_name_prefixes() const {
   const std::size_t index = name_prefix.find_last_of("./");
   const bool may_be_rotated = index != std::string::npos && name_prefix[index] == '.';
   std::vector prefixes{may_be_rotated ? name_prefix.substr(0, index + 1) : name_prefix};
-  if (has_path_root(name_prefix)) return prefixes;
+  // The encodings of an accent differ from its base letter on.
+  while (has_non_ascii_byte(name_prefix.substr(0, prefixes.front().size() + 1)) &&
+         !prefixes.front().empty())
+    prefixes.front().pop_back();
+  if (has_path_root(name_prefix) && has_path_root(prefixes.front())) return prefixes;
   for (const std::string_view root : kPathRoots) {
     if (!root.starts_with(prefixes.front())) prefixes.emplace_back(root);
   }

@@ -1,5 +1,6 @@
 #include "server/catalog/policy.h"
 
+#include <gtest/gtest-spi.h>
 #include <gtest/gtest.h>
 
 #include <algorithm>
@@ -83,10 +84,40 @@ TEST(HoldTest, PrefixCoversTheRelativePathOfANameThatExactlyOneListingFinds) {
   }
 }
 
+TEST(HoldTest, PrefixCoversBothEncodingsOfAnAccent) {
+  const std::array<std::string, 2> directories{"Unf\u00e4lle/", "Unfa\u0308lle/"};
+  for (const std::string& prefix : directories) {
+    const Hold hold{"case", "truck", prefix};
+    for (const std::string& directory : directories) {
+      EXPECT_TRUE(hold.covers_version(make_saved_entry(0s, 0s, directory + "a.mp4")));
+      EXPECT_TRUE(directory.starts_with(hold.list_name_prefixes().front()));
+    }
+    EXPECT_FALSE(hold.covers_version(make_saved_entry(0s, 0s, "Unfalle/a.mp4")));
+  }
+}
+
+// Open; see journal/bugs/hold_misses_camera_in_local_time.md.
+TEST(HoldTest, RangeCoversARecordingOfACameraInLocalTime) {
+  const Duration time = kSaveDate - 1h;
+  const CatalogEntry entry = make_saved_entry(time - 5h - 1min, time - 5h);
+  EXPECT_NONFATAL_FAILURE(EXPECT_TRUE(is_held(entry, time - 1min, time)), "is_held");
+}
+
 std::optional<std::size_t> find_stored_rule(const RetentionRules& rules, const std::string& name) {
   return decode_retention_rules(encode_retention_rules(rules))
       .value()
       .find_rule(make_saved_entry(0s, 0s, name));
+}
+
+TEST(RetentionRulesTest, BothEncodingsOfAnAccentMatchUnlessARuleOfRelease030WouldDeleteEarlier) {
+  const std::string name = "Unfa\u0308lle/a.mp4";
+  for (const bool is_released : {false, true}) {
+    RetentionRules rules{.rules = {{"Unf\u00e4lle/*", 1000h}, {"*", 100h}}};
+    rules.has_bytewise_patterns = is_released;
+    EXPECT_EQ(find_stored_rule(rules, name), 0U);
+    rules.rules.front().max_age = 30h;
+    EXPECT_EQ(find_stored_rule(rules, name), is_released ? 1U : 0U);
+  }
 }
 
 TEST(RetentionRulesTest, RulesOfRelease030GainExceptionsAndDeleteNothingFurther) {
