@@ -68,7 +68,9 @@ def test_fleet_shows_problems_first_and_sorts_searches_and_pages(testbed, browse
     browser.wait_for_text("#trucks", "1–100 of 12,000")
     assert browser.list_texts("#trucks td:first-child")[:7] == [
         "z-lost", "z-full", "z-dropped", "z-expiring", "z-parked", "z-quota", "truck-00000"]
-    assert browser.list_texts("#trucks .badge") == [
+    badges = browser.list_texts("#trucks .badge")
+    assert "blocked: offline" in browser.list_texts("#trucks tr:nth-child(2) .badge")
+    assert [text for text in badges if text != "blocked: offline"] == [
         "certificate expired", "silent with a backlog", "spool filling", "files dropped",
         "certificate expires soon", "silent", "modem1 quota used up"]
     for button, expected_name in [("Backlog", "z-full"), ("Last contact", "z-parked"),
@@ -554,3 +556,47 @@ def test_file_without_a_permitted_link_is_queued(testbed, browser):
     browser.driver.get(start_console(agent.route.server)[1] + "#truck?name=truck-1")
     browser.wait_for_text("#spool tr:has(td)", "depot.raw")
     assert set(browser.list_texts("#spool .badge")) == {"queued"}
+
+
+def test_request_by_time_marks_its_files(testbed, browser):
+    agent = open_spool(testbed, browser, ["front/new.mp4", "rear/old.mp4", "front/old.mp4"])
+    assert agent.process.stop() == 0
+    until_s = int((agent.spool / "front/new.mp4").stat().st_mtime) - 15 * 60 - 5
+    agent.route.server.run_admin("request", "--truck", "truck-1", "--until", str(until_s),
+                                 "front/*")
+    browser.wait_for_text("#spool tbody tr:nth-child(3)", "requested")
+    assert browser.list_texts("#spool .badge").count("requested") == 1
+
+
+def test_search_by_time_marks_the_latest_version_and_refuses_a_reversed_range(testbed, browser):
+    agent = Agent(open_route(testbed))
+    agent.start()
+    for day in (1, 3):
+        path = testbed.make_path("clip")
+        path.write_text(str(day))
+        os.utime(path, (1_772_280_000 + day * DAY_S,) * 2)  # At noon on that day of March 2026.
+        path.rename(agent.spool / "clip.mp4")
+        agent.wait_until_empty()
+    browser.driver.get(start_console(agent.route.server)[1] + "#truck?name=truck-1")
+    browser.wait_for_text("#saved-files", "clip.mp4")
+
+    def search_range(since, until):
+        for name, value in (("since", since), ("until", until)):
+            browser.evaluate_script(f"document.querySelector('#saved-files [name={name}]').value = "
+                                    f"'2026-03-{value}'")
+        browser.click_element("#saved-files button", "Search")
+
+    for day, badges in (("01", ["complete"]), ("03", ["complete", "latest"])):
+        search_range(f"{day}T00:00", f"{day}T23:00")
+        wait_until(lambda: browser.list_texts("#saved-files .badge") == badges, str(badges))
+    search_range("03T11:59", "03T11:50")
+    browser.wait_for_text("#saved-files .notice", "since must not be later than until")
+
+
+def test_download_of_an_empty_file_is_logged(testbed):
+    tier = IngestTier(testbed, "")
+    tier.send_files(write_files(testbed, {"empty": 0}))
+    response, body = fetch_path(start_console(tier.servers[0])[1],
+                                "api/content?truck=truck-1&name=empty")
+    assert (response.status, body) == (200, b"")
+    assert "name=empty" in (tier.servers[0].data_directory / "access.log").read_text()

@@ -6,6 +6,7 @@
 #include "admin/client/truck_pages.h"
 #include "admin/console/fleet_monitor.h"
 #include "admin/console/request_guard.h"
+#include "base/path_pattern.h"
 #include "base/random.h"
 #include "base/text.h"
 #include "os/runtime/event_loop.h"
@@ -112,6 +113,17 @@ Expected<std::string> read_range_with_retries(Client& client, const catalog::Cat
   }
 }
 
+// Whether a request with the parameter `pattern` selects the file `name`.
+Expected<std::string> match_pattern(const QueryParameters& parameters) {
+  const auto pattern = parameters.find("pattern");
+  const auto name = parameters.find("name");
+  if (pattern == parameters.end() || name == parameters.end())
+    return make_error(ErrorCause::kInvalidArgument, "pattern and name are required");
+  return PathPattern::parse(pattern->second).map([&](const PathPattern& parsed) {
+    return dump_json(Json(parsed.matches_name(name->second)));
+  });
+}
+
 class HttpConsole final : public Console {
  public:
   HttpConsole(const Client& client, AccessPolicy policy)
@@ -164,6 +176,8 @@ class HttpConsole final : public Console {
       submit_job(user, [=, this](Client& client) {
         respond(make_json_response(fetch_truck(client, *parameters)));
       });
+    } else if (operation == "GET /match") {
+      respond(make_json_response(match_pattern(*parameters)));
     } else if (operation == "GET /content") {
       const Expected<catalog::VersionQuery> query = admin::parse_version_query(*parameters);
       HAUL_TRY(query);
@@ -219,6 +233,12 @@ class HttpConsole final : public Console {
                     const HttpRequest& request, const HttpResponder& respond) {
     const Expected<catalog::CatalogEntry> entry = client.find_version(query);
     if (!entry) return respond(admin::make_error_response(entry.error()));
+    // Only a read of the content appears in the server's access log.
+    if (entry->committed_offset == 0) {
+      const admin::ContentRequest read{admin::make_exact_query(entry->key)};
+      const auto bytes = client.send_request("GET", admin::kContentPath, to_parameters(read));
+      if (!bytes) return respond(admin::make_error_response(bytes.error()));
+    }
     server::respond_with_content(
         request, *entry,
         {[this, user](const catalog::CatalogEntry& version, std::uint64_t offset,

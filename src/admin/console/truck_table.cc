@@ -56,7 +56,8 @@ Json find_problems(const Json& truck, absl::Time now) {
       read_time(truck.at("certificate"), "expiry_time").value_or(absl::InfiniteFuture());
   if (expiry_time <= now) add_problem("critical", "certificate expired");
   if (compute_spool_ratio(truck) > kMaxSpoolRatio) add_problem("critical", "spool filling");
-  if (now - read_time(truck, "last_contact").value_or(now) > kMaxSilence) {
+  const bool is_silent = now - read_time(truck, "last_contact").value_or(now) > kMaxSilence;
+  if (is_silent) {
     truck.at("backlog_file_count") == 0 ? add_problem("warning", "silent")
                                         : add_problem("critical", "silent with a backlog");
   }
@@ -65,7 +66,7 @@ Json find_problems(const Json& truck, absl::Time now) {
   }
   // These two need a person. The other causes pass, or have a problem of their own.
   if (const Json& cause = truck.value("blocked_by", Json());
-      !cause.is_null() && cause != "offline") {
+      !cause.is_null() && !(is_silent && cause == "offline")) {
     add_problem(cause == "paused" || cause == "file_error" ? "warning" : "note",
                 "blocked: " + absl::StrReplaceAll(cause.get<std::string>(), {{"_", " "}}));
   }

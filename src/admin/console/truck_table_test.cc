@@ -42,6 +42,12 @@ TEST(TruckTableTest, OnlyARecentDropNeedsAttention) {
   EXPECT_THAT(list_problems(R"({"last_drop_time": "2027-01-05T00:00:00Z"})"), IsEmpty());
 }
 
+TEST(TruckTableTest, AnOfflineTruckWithABacklogShowsItsCause) {
+  EXPECT_THAT(list_problems(R"({"blocked_by": "offline"})"), ElementsAre("blocked: offline"));
+  EXPECT_THAT(list_problems(R"({"blocked_by": "offline", "last_contact": "2026-12-01T00:00:00Z"})"),
+              ElementsAre("silent with a backlog"));
+}
+
 TEST(TruckTableTest, ARevokedTruckMayBeSilent) {
   EXPECT_THAT(list_problems(R"({"last_contact": "2026-12-01T00:00:00Z", "revoked": true})"),
               ElementsAre("revoked"));

@@ -148,6 +148,8 @@ Expected<ListRequest> parse_list_request(QueryParameters parameters) {
   reader.read_optional("until", request.until, parse_time);
   reader.read_optional("completed_since", request.completed_since, parse_time);
   HAUL_TRY(reader.finish_reading());
+  if (request.until && request.since > request.until)
+    return make_error(ErrorCause::kInvalidArgument, "since must not be later than until");
   catalog::ListFilter& filter = request.query.filter;
   if (request.since) filter.since_ns = absl::ToUnixNanos(*request.since);
   if (request.until) filter.until_ns = absl::ToUnixNanos(*request.until);

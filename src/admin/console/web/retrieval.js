@@ -100,6 +100,8 @@ export function createSpoolSection(truck, handleRequest) {
   let fetchTimeMs = 0;
   let orderedVersion = 0;
   const requestsByPattern = new Map(); // By its bytes, since its text may be ambiguous.
+  let rangeRequests = [];
+  const patternMatches = new Map(); // By the bytes of a pattern and a name.
 
   const hasPointerOverRows = () => isPointerOver(panel.element.querySelector("tbody"));
 
@@ -124,6 +126,30 @@ export function createSpoolSection(truck, handleRequest) {
       (request) => isOpen(request) || Date.parse(request.creation_time) >= Date.parse(listing.report_time));
   }
 
+  // False until the console has answered, which has the agents' rules for patterns.
+  function matchesPattern(request, file) {
+    const parameters = {pattern: {hex: getPatternHex(request)}, name: {hex: getNameHex(file)}};
+    const key = JSON.stringify(parameters);
+    if (!patternMatches.has(key)) {
+      patternMatches.set(key, false);
+      callApi("/match", parameters).then((isMatch) => {
+        patternMatches.set(key, isMatch);
+        if (isMatch) panel.showContent();
+      }, () => patternMatches.delete(key));
+    }
+    return patternMatches.get(key);
+  }
+
+  // A request covers only the files that exist when it reaches the truck.
+  function hasRangeRequest(file) {
+    const [startMs, endMs] = [file.recording_start_time, file.modification_time].map(Date.parse);
+    const isSaved = (request) => request.state === "done" && !hasNoMatch(request) && !hasUnsavedFile(request)
+      && Date.parse(request.creation_time) >= Date.parse(listing.report_time);
+    return rangeRequests.some((request) => (isOpen(request) || isSaved(request))
+      && endMs <= Date.parse(request.creation_time) && !(endMs < Date.parse(request.since))
+      && !(startMs + 1000 > Date.parse(request.until)) && matchesPattern(request, file));
+  }
+
   // A loop recorder reuses its names. A file that was written just before its listing may still grow.
   function getModificationLimit({state, modification_time: time}) {
     const isFinished = state !== "open" && Date.parse(listing.report_time) - Date.parse(time) >= MIN_IDLE_TIME_MS;
@@ -132,7 +158,7 @@ export function createSpoolSection(truck, handleRequest) {
 
   function createRequestButton(file) {
     const requests = listRequests(file);
-    if (requests.some((request) => isOpen(request) || request.saved_file_count > 0)) {
+    if (requests.some((request) => isOpen(request) || request.saved_file_count > 0) || hasRangeRequest(file)) {
       return createBadge("requested", "good");
     }
     const name = getNameHex(file);
@@ -147,6 +173,7 @@ export function createSpoolSection(truck, handleRequest) {
 
   function showRequests(requests) {
     requestsByPattern.clear();
+    rangeRequests = requests.filter(({since, until}) => since || until);
     for (const request of requests.filter(({since, until}) => !since && !until)) {
       const pattern = getPatternHex(request);
       requestsByPattern.set(pattern, [...requestsByPattern.get(pattern) || [], request]);

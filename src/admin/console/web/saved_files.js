@@ -9,6 +9,7 @@ import {getNameHex} from "./pattern.js";
 const PAGE_SIZE = 100;
 // A time range can leave many pages of the API empty.
 const MAX_CALLS_PER_PAGE = 50;
+const MAX_LATEST_AGE_MS = 60000;
 
 const getNameParameter = (upload) => (upload.name_hex ? {hex: upload.name_hex} : upload.name);
 
@@ -47,21 +48,24 @@ function describeState(upload) {
   return createBadge(upload.export_key ? "exported" : "complete", "good");
 }
 
-// By the bytes of each name of the page that has several versions: the upload id of its latest.
-async function findLatestIds(uploads, offset, isComplete, {since, until}) {
+// By the bytes of each name of the page that has several versions, or may have others outside the time range: the
+// upload id of its latest. A refresh reuses the `previous` result for a lone version, since each costs a call.
+async function findLatestIds(uploads, offset, isComplete, {since, until}, previous) {
   const versionsByName = new Map(uploads.slice(offset, offset + PAGE_SIZE).map((upload) => [getNameHex(upload), []]));
   for (const upload of uploads) (versionsByName.get(getNameHex(upload)) || []).push(upload);
+  const isReused = Boolean(previous) && performance.now() - previous.timeMs < MAX_LATEST_AGE_MS;
   const latestIds = new Map();
-  for (const [name, versions] of versionsByName) {
-    if (versions.length === 1 || !versions.some((upload) => upload.complete)) continue;
+  await Promise.all(Array.from(versionsByName, async ([name, versions]) => {
+    if ((versions.length === 1 && !since && !until) || !versions.some((upload) => upload.complete)) return;
+    if (versions.length === 1 && isReused && previous.has(name)) return void latestIds.set(name, previous.get(name));
     const hasAllVersions = !since && !until && (isComplete || versions.at(-1) !== uploads.at(-1))
       && versions.every((upload) => upload.complete !== null);
     const latest = hasAllVersions
       ? versions.reduce((left, right) => (right.completion_sequence > left.completion_sequence ? right : left))
       : await callApi("/v1/upload", {truck: versions[0].truck, name: getNameParameter(versions[0])}).catch(() => ({}));
     latestIds.set(name, latest.upload_id);
-  }
-  return latestIds;
+  }));
+  return Object.assign(latestIds, {timeMs: isReused ? previous.timeMs : performance.now()});
 }
 
 export function createSavedFilesSection(truck) {
@@ -73,14 +77,15 @@ export function createSavedFilesSection(truck) {
   // Returns `listing` with the uploads of its current page. Its cursor is null after the last one.
   async function extendListing() {
     let {uploads, cursor, callCount, offset} = listing;
-    const {filter, minCallCount} = listing;
+    const {filter, minCallCount, isRefresh} = listing;
     const maxCallCount = Math.max(minCallCount, callCount + MAX_CALLS_PER_PAGE);
     for (; cursor !== null && uploads.length <= offset + PAGE_SIZE && callCount < maxCallCount; ++callCount) {
       const page = await callApi("/v1/uploads", {truck, cursor, ...filter});
       [uploads, cursor] = [uploads.concat(page.uploads), page.next_cursor];
     }
     if (cursor === null && offset >= uploads.length) offset = Math.max(0, uploads.length - PAGE_SIZE);
-    const latestIds = await findLatestIds(uploads, offset, cursor === null, filter);
+    const previousIds = isRefresh && shownListing && shownListing.latestIds;
+    const latestIds = await findLatestIds(uploads, offset, cursor === null, filter, previousIds);
     return {filter, offset, uploads, cursor, callCount, minCallCount: 0, latestIds};
   }
 
