@@ -74,9 +74,17 @@ Expected<SocketAddress> parse_truck_address(std::string_view key, const std::str
                     key, text);
 }
 
-Expected<ServerEntry> convert_server(const Json& object) {
+Expected<ServerEntry> convert_server(const Json& object) try {
   HAUL_TRY(
       check_keys(object, {"name", "zone", "listen", "peer", "state", "aliases", "should_rejoin"}));
+  for (const auto& [key, value] : object.items()) {
+    const Json example = key == "aliases"         ? Json::array()
+                         : key == "should_rejoin" ? Json(false)
+                                                  : Json("");
+    if (value.type() == example.type()) continue;
+    return make_error(ErrorCause::kInvalidArgument, "{} has the type {}; expected {}", key,
+                      value.type_name(), example.type_name());
+  }
   const auto listen_address = parse_truck_address("listen", object.at("listen").get<std::string>());
   HAUL_TRY(listen_address);
   const auto state = parse_state(object.value("state", "active"));
@@ -93,6 +101,8 @@ Expected<ServerEntry> convert_server(const Json& object) {
     server.aliases.push_back(*alias);
   }
   return server;
+} catch (const Json::exception& error) {
+  return make_error(ErrorCause::kInvalidArgument, "{}", error.what());
 }
 
 Expected<> read_servers(const Json& object, const char* key, std::vector<ServerEntry>& servers) {

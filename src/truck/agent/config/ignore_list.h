@@ -24,6 +24,8 @@ class IgnoreList {
     bool is_negated = false;
   };
 
+  [[nodiscard]] bool selects_only_files(const Entry& entry, const std::string& directory) const;
+
   std::vector<Entry> entries_;
 };
 

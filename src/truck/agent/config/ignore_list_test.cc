@@ -41,6 +41,16 @@ TEST(IgnoreListTest, LastMatchingPatternDecides) {
   EXPECT_FALSE(is_file_ignored(list, "a/trip.db"));
 }
 
+TEST(IgnoreListTest, NegationAfterAnAsteriskAppliesInSubdirectories) {
+  const IgnoreList list = make_list({"private", "*", "!*.mp4"});
+  EXPECT_FALSE(is_file_ignored(list, "video/front/a.mp4"));
+  EXPECT_TRUE(is_file_ignored(list, "video/a.db"));
+  EXPECT_TRUE(is_file_ignored(list, "private/a.mp4"));
+  EXPECT_FALSE(is_file_ignored(make_list({"*", "!video/*"}), "video/a.db"));
+  for (const std::string directory : {"!video", "!video/", "!cam*"})
+    EXPECT_TRUE(is_file_ignored(make_list({"*", directory, "!*.mp4"}), "other/a.mp4"));
+}
+
 TEST(IgnoreListTest, RefusesAPatternThatWouldMatchNothing) {
   for (const std::string pattern : {"", "/", "!", "*.@(db|cfg)", "../keep", "a//b", "a/./b"}) {
     EXPECT_FALSE(IgnoreList().add_pattern(pattern)) << pattern;
