@@ -128,5 +128,7 @@ in `/etc/logrotate.d` is a competitor, so the two trucks then differ. A mark in 
 The gap record stays in every case, since the log may have had lines after its copy.
 
 - A copy that the agent cannot find, read or decode: no reader can search every destination and format that a script may choose.
-- Copies beyond 1,024 in one search, and the first rotations of a name that this agent has never followed.
+- Copies beyond 1,024 in one search, and the first rotations of a name that this agent has never followed (`SearchVisitsEveryCopy` and `CopyOfALogThatWasNeverFollowedIsSaved`, expected failures).
+  Each copy becomes a generation with a descriptor and a search of its own, so a higher limit costs quadratic time; further searches would have to wait until earlier copies are saved.
+  The copies of a new name look like the archives that a first installation must not upload.
 - A kill within seconds of a rotation can save a copy a second time, under its dated name.

@@ -12,4 +12,6 @@
 
 **Rejected.** Lowering a coverage that is ahead of the clock: every start with an unset clock would save all old copies again.
 
-**Open.** A generation that is written, or ends with a search of its own, while the clock is ahead still covers the copies up to that date.
+**Open.** A generation that is written, or ends with a search of its own, while the clock is ahead still covers the copies up to that date (`LogOfAFastClockHidesNoLaterCopy`, an expected failure).
+Two fixes were designed and not built. Capping the coverage at a server's time makes a truck whose clock is always ahead save its copies again at each start. Lowering it once a server confirms a corrected clock
+takes the copies with future dates again, which raise it again. A fix needs a stored list of the taken copies in place of one date.

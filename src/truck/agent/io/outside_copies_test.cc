@@ -1,6 +1,7 @@
 #include "truck/agent/io/outside_copies.h"
 
 #include <fcntl.h>
+#include <gtest/gtest-spi.h>
 
 #include <set>
 #include <tuple>
@@ -342,6 +343,43 @@ TEST_F(AbsentLogTest, LogThatIsRotatedDuringAStopIsSavedOnce) {
   last_write_time(near_.directory / "old/engine.log.2", std::chrono::file_clock::now() - 1h);
   spool_.write_file("engine.log", "");
   expect_unread_copies({"second"});
+}
+
+// Open; see journal/bugs/clock_ahead_disables_copy_search.md.
+TEST_F(AbsentLogTest, LogOfAFastClockHidesNoLaterCopy) {
+  spool_.write_file("engine.log", "second");
+  last_write_time(path_, std::chrono::file_clock::now() + 2h);
+  run_until_removed("engine.log");
+  run_agent(10s);
+  stop_agent();
+  write_copy("old/engine.log.1", "third");
+  start_agent();
+  run_agent(5min);
+  ASSERT_GE(count_uploads(), 2U);
+  EXPECT_NONFATAL_FAILURE(EXPECT_EQ(count_uploads(), 3U), "count_uploads");
+}
+
+// Open, as is the next; see journal/copies-outside-the-spool.md.
+TEST_F(AbsentLogTest, CopyOfALogThatWasNeverFollowedIsSaved) {
+  stop_agent();
+  write_copy("old/other.log.1", "first");
+  spool_.write_file("other.log", "second");
+  start_agent();
+  run_until_removed("other.log");
+  ASSERT_GE(count_uploads(), 2U);
+  EXPECT_NONFATAL_FAILURE(EXPECT_EQ(count_uploads(), 3U), "count_uploads");
+}
+
+TEST_F(OutsideCopyTest, SearchVisitsEveryCopy) {
+  constexpr int kCopyCount = 1025;
+  far_.write_file("conf.d/engine", fmt::format("{}/spool/engine.log {{\nolddir {}/old\n}}",
+                                               near_.directory.native(), far_.directory.native()));
+  for (int index = 1; index <= kCopyCount; ++index)
+    far_.write_file(fmt::format("old/engine.log.{}", index), "line");
+  int visit_count = 0;
+  config_.find_copies({"engine.log"}, [&](const OutsideCopy&) { return ++visit_count < 0; });
+  ASSERT_GE(visit_count, 1024);
+  EXPECT_NONFATAL_FAILURE(EXPECT_EQ(visit_count, kCopyCount), "visit_count");
 }
 
 TEST_F(AbsentLogTest, CopyOfAnEmptyLogDuringASuspensionIsSavedOnce) {

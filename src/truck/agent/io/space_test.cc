@@ -1,4 +1,6 @@
 // spool.min_free_space, on a truck without a link.
+#include <gtest/gtest-spi.h>
+
 #include <fstream>
 
 #include "truck/agent/io/testing/agent_fixture.h"
@@ -35,6 +37,22 @@ TEST_F(SpaceTest, SmallFilesCountWithTheirBlocks) {
     spool_.write_file(std::to_string(index), generate_content(200));
   start_agent();
   EXPECT_EQ(count_drops(5 * 4096), 5U);
+}
+
+// Open; see journal/bugs/truncation_without_space_loses_bytes.md.
+TEST_F(SpaceTest, TruncationLosesNoByteOfALogWithoutACapture) {
+  config_.spool.rules.rules = {{.pattern = "*.log", .settle_time = 1h, .follows = true}};
+  missing_bytes_ = kMebibyte;
+  spool_.write_file("engine.log", "line");
+  start_agent();
+  run_agent(10s);
+  resize_file(spool_.directory / "engine.log", 0);
+  run_agent(10s);
+  run_until(1h);
+  ASSERT_TRUE(run_agent(5min, [&] { return !list_complete_versions("engine.log.gap").empty(); }));
+  run_agent(10s);
+  EXPECT_NONFATAL_FAILURE(
+      EXPECT_THAT(list_complete_versions("engine.log"), testing::Contains("line")), "engine.log");
 }
 
 TEST_F(SpaceTest, LogThatIsMovedToAProtectedPathStays) {
