@@ -25,7 +25,7 @@ def test_idle_piped_log_is_saved_once(testbed, detects_writers):
     os.chown(path, OTHER_USER_ID, -1)
     agent.start(wrapper=["setpriv", "--bounding-set=-lease", "--inh-caps=-lease"])
     agent.process.wait_while_running(agent.list_versions, "the first line")
-    poll_condition(agent.list_complete_hashes, 6)
+    check_promise(not poll_condition(agent.list_complete_hashes, 6), "the open log is sealed")
     writer.popen.communicate(b"second\n", timeout=60)
     agent.process.wait_while_running(
         lambda: "second" in agent.fetch_joined_versions(path.name), "the second line")
