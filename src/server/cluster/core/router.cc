@@ -12,7 +12,9 @@ constexpr std::uint32_t kMaxRedirectionCount = 200;
 // The share of a surplus that moves in one second. The load figures take seconds to follow.
 constexpr double kBalancingGain = 0.25;
 constexpr double kBacklogGain = 0.5;
-constexpr double kMoveDecay = 0.92;  // Per view.
+// Per view, as fast as the counts follow a move.
+constexpr double kMoveDecay = 0.92;
+constexpr double kBacklogMoveDecay = 0.82;
 // The other servers' counts are older, so a rise of this server's must last for this many views.
 constexpr std::size_t kSessionSampleCount = 6;
 // Its own sessions can congest a server's link, and would then congest the next one's. A server
@@ -24,16 +26,16 @@ constexpr std::uint64_t kHighLoadViewCount = 40;
 
 std::uint32_t round_count(double count) { return static_cast<std::uint32_t>(std::lround(count)); }
 
+void decay_counts(SessionCounts& counts) {
+  counts.busy *= kMoveDecay;
+  counts.backlogged *= kBacklogMoveDecay;
+}
+
 }  // namespace
 
 void SessionCounts::add_session(SessionActivity activity) {
   busy += activity == SessionActivity::kIdle ? 0 : 1;
   backlogged += activity == SessionActivity::kBacklogged ? 1 : 0;
-}
-
-void SessionCounts::scale(double factor) {
-  busy *= factor;
-  backlogged *= factor;
 }
 
 void Router::set_view(std::shared_ptr<const Placement> placement,
@@ -45,8 +47,8 @@ void Router::set_view(std::shared_ptr<const Placement> placement,
   redirection_budget_ = kMaxRedirectionCount;
   recent_healths_.push_back(healths_.at(self_));
   if (recent_healths_.size() > kSessionSampleCount) recent_healths_.pop_front();
-  departing_counts_.scale(kMoveDecay);
-  for (auto& [server, counts] : arriving_counts_) counts.scale(kMoveDecay);
+  decay_counts(departing_counts_);
+  for (auto& [server, counts] : arriving_counts_) decay_counts(counts);
   std::erase_if(arriving_counts_, [](const auto& entry) { return entry.second.busy < 0.1; });
   update_high_load_servers();
 }
@@ -127,11 +129,16 @@ std::optional<ServerId> Router::select_less_loaded_server(const ServerList& cand
     const KnownHealth* health = find_health(candidate);
     if (health == nullptr || health->is_silent) continue;
     ServerHealth other = *health;
-    // The third replica is probably sending it as many.
+    // The third replica is probably sending it as many, and so is each server with a larger
+    // backlog.
     if (const auto arriving = arriving_counts_.find(candidate);
         arriving != arriving_counts_.end()) {
       other.busy_session_count += round_count(2 * arriving->second.busy);
-      other.backlog_session_count += round_count(2 * arriving->second.backlogged);
+      const auto sender_count = std::ranges::count_if(healths_, [&](const auto& entry) {
+        return entry.first == self_ || estimate_backlog_surplus(entry.second, *health) > 0;
+      });
+      other.backlog_session_count +=
+          round_count(static_cast<double>(sender_count) * arriving->second.backlogged);
     }
     best = std::max(best, {kBalancingGain * estimate_surplus(own, other), candidate});
     if (is_backlogged)

@@ -22,7 +22,6 @@ struct SessionCounts {
   double backlogged = 0;  // Of those.
 
   void add_session(ingest::SessionActivity activity);
-  void scale(double factor);
 };
 
 // Thread-safe. Every comparison is relative, so an evenly overloaded cluster moves nobody.

@@ -79,6 +79,21 @@ TEST_F(RouterTest, BacklogsCountByTheRatesOfTheirServers) {
   EXPECT_GT(count_moves(80'000'000, 0, 0), 30);
 }
 
+TEST_F(RouterTest, ManyServersTogetherSendAnIdleOneNoMoreThanTheirOwnBacklog) {
+  constexpr int kSenderCount = 20;
+  const ServerHealth backlogged{.backlog_session_count = 1000};
+  std::map<ServerId, KnownHealth> healths{{compute_server_id("a"), {backlogged}},
+                                          {compute_server_id("b"), {backlogged}},
+                                          {compute_server_id("c"), {}}};
+  for (int index = 2; index < kSenderCount; ++index)
+    healths[compute_server_id(std::to_string(index))] = {backlogged};
+  const ClusterMap map{.partition_count = 1, .servers = {{"a"}, {"b"}, {"c"}}};
+  router_.set_view(std::make_shared<const Placement>(map), healths);
+  const int count = kSenderCount * count_redirections(1000, SessionActivity::kBacklogged);
+  EXPECT_GT(count, 500);
+  EXPECT_LT(count, 1000);
+}
+
 TEST_F(RouterTest, SaturatedServerMovesNobodyToALongerBacklog) {
   set_healths({.cpu_percent = 100, .busy_session_count = 100, .backlog_session_count = 100},
               {.cpu_percent = 20, .busy_session_count = 200, .backlog_session_count = 200});

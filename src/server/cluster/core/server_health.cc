@@ -20,7 +20,7 @@ constexpr double kDegradedSurplus = 0.5;
 constexpr double kDelayedSurplus = 0.25;
 // Moves end at this bound, so the other server does not return the sessions.
 constexpr double kBacklogRatio = 1.5;
-constexpr double kBacklogMargin = 4;
+constexpr double kBacklogMargin = 3;
 constexpr double kShortBacklogRatio = 8;
 constexpr std::uint64_t kRateOffset = 100'000;  // So that small rates have no large ratio.
 
