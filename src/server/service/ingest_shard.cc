@@ -106,6 +106,7 @@ void IngestShard::apply_memory_plan(TimePoint now) {
 void IngestShard::process(TimePoint now) {
   if (now >= memory_plan_time_) apply_memory_plan(now);
   if (const auto delay = endpoint_.take_input_delay()) pools_.record_input_delay(*delay);
+  if (const auto sample = endpoint_.take_input_sample()) pools_.record_input_sample(*sample);
   sessions_.process(now);
   pools_.process(now);
   batcher_.set_overloaded(pools_.is_overloaded());

@@ -71,7 +71,7 @@ SimulatedServer::SimulatedServer(World& world, SimulatedServerConfig config)
   }
   for (const SocketAddress& address : config_.listen.addresses) {
     world_.attach_server(address.ip, [this](std::size_t path_index, Bytes packet) {
-      handle_packet(path_index, packet);
+      cross_input_link(path_index, packet);
     });
   }
 }
@@ -216,6 +216,9 @@ void SimulatedServer::process(TimePoint now) {
   if (const auto delay = process_->endpoint.take_input_delay()) {
     process_->server->record_input_delay(*delay);
   }
+  if (const auto sample = process_->endpoint.take_input_sample()) {
+    process_->server->record_input_sample(*sample);
+  }
   process_->server->process(now);
   process_->batcher->set_overloaded(process_->server->is_overloaded());
   process_->batcher->process(now);
@@ -241,6 +244,23 @@ TimePoint SimulatedServer::get_next_deadline() const {
                    process_->store->get_next_deadline(), process_->node->get_next_deadline(),
                    process_->exporter ? process_->exporter->get_next_deadline() : kNever,
                    process_->server->get_next_deadline(), process_->batcher->get_next_deadline()});
+}
+
+void SimulatedServer::set_input_link(const emulator::QueueConfig& queue, double loss_probability) {
+  input_queue_.emplace(queue);
+  input_loss_probability_ = loss_probability;
+}
+
+void SimulatedServer::cross_input_link(std::size_t path_index, Bytes packet) {
+  if (!input_queue_) return handle_packet(path_index, packet);
+  if (random_.draw_bool(input_loss_probability_)) return;
+  const std::optional<Duration> departure_time =
+      input_queue_->enqueue_packet(world_.get_time().time_since_epoch(), packet.size());
+  if (!departure_time) return;
+  world_.get_scheduler().call_at(TimePoint(*departure_time),
+                                 [this, path_index, copy = Buffer(packet.begin(), packet.end())] {
+                                   handle_packet(path_index, copy);
+                                 });
 }
 
 void SimulatedServer::handle_packet(std::size_t path_index, Bytes packet) {

@@ -9,6 +9,7 @@
 
 #include "server/cluster/node.h"
 #include "server/exporter/exporter.h"
+#include "tools/emulator/drop_tail_queue.h"
 #include "tools/simulated_disk/simulated_disk.h"
 #include "tools/simulation/simulated_clocks.h"
 #include "tools/simulation/simulated_webhook.h"
@@ -107,6 +108,8 @@ class SimulatedServer final : private Task {
   }
   // Also applies to the rest of the running turn.
   void set_cpu_slowdown(int factor);
+  // The packets of all trucks then share this queue, and are first lost with `loss_probability`.
+  void set_input_link(const emulator::QueueConfig& queue, double loss_probability = 0);
   void charge_peer_frame(const cluster::PeerFrame& frame, std::size_t byte_count);
   // Runs `action` in the next turn of the current process, and never if there is none.
   void post_action(std::function<void(cluster::Node& node)> action);
@@ -134,6 +137,7 @@ class SimulatedServer final : private Task {
   void charge_cpu(Duration cost, std::size_t byte_count);
   void process(TimePoint now) override;
   [[nodiscard]] TimePoint get_next_deadline() const override;
+  void cross_input_link(std::size_t path_index, Bytes packet);
   void handle_packet(std::size_t path_index, Bytes packet);
   [[nodiscard]] StreamObserver* find_observer(const upload::VersionKey& key) const;
   void inspect_request(const ingest::IngestRequest& request);
@@ -147,6 +151,8 @@ class SimulatedServer final : private Task {
   ForwardingSink sink_;
   storage::SimulatedDisk disk_;
   SimulatedClocks clocks_;
+  std::optional<emulator::DropTailQueue> input_queue_;
+  double input_loss_probability_ = 0;
   std::uint64_t process_id_ = 0;
   int cpu_slowdown_ = 1;
   Duration turn_cost_{};

@@ -8,6 +8,7 @@ namespace {
 
 // A subflow that defers ACKs has a steady flow of data, and the next segment carries this ACK.
 constexpr Duration kReplyAckDelay = 80ms;
+constexpr std::uint32_t kMinLossSampleSize = 8 * kKibibyte;
 
 tl::unexpected<SubflowReset> make_protocol_error(Counter counter) {
   return make_unexpected(
@@ -198,6 +199,7 @@ void DataReceiver::acknowledge_payload(TimePoint now, Subflow& subflow,
   tcp::Receiver& receiver = subflow.flow.get_receiver();
   if (!is_accepted) return receiver.request_ack();
   if (!receiver.has_received(range)) subflow.totals.received_bytes += range.size();
+  sample_loss(now, receiver, range);
   const bool is_pushed = segment.has_flag(wire::kPsh);
   const bool is_marked = segment.urgent_pointer == wire::kDeferredAckMark;
   if (is_marked && !is_pushed) {
@@ -210,6 +212,18 @@ void DataReceiver::acknowledge_payload(TimePoint now, Subflow& subflow,
     has_event_ = subflow.has_ack_request = true;
     ack_request_time_ = now;
   }
+}
+
+void DataReceiver::sample_loss(TimePoint now, const tcp::Receiver& receiver, tcp::Range range) {
+  context_.load.record_payload(range.size());
+  const std::uint64_t highest_offset = receiver.get_highest_offset();
+  if (range.end <= highest_offset) return;
+  advanced_bytes_ += range.end - highest_offset;
+  skipped_bytes_ += range.begin - std::min(range.begin, highest_offset);
+  if (now < next_sample_time_ || advanced_bytes_ < kMinLossSampleSize) return;
+  next_sample_time_ = now + LoadController::kInterval;
+  context_.load.record_loss(static_cast<double>(std::exchange(skipped_bytes_, 0)) /
+                            std::exchange(advanced_bytes_, 0));
 }
 
 bool DataReceiver::store_data(DataOffset offset, Bytes data) {

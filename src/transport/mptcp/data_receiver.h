@@ -67,6 +67,7 @@ class DataReceiver {
                           const std::optional<Mapping>& mapping);
   void acknowledge_payload(TimePoint now, Subflow& subflow, const wire::Segment& segment,
                            tcp::Range range, bool is_accepted);
+  void sample_loss(TimePoint now, const tcp::Receiver& receiver, tcp::Range range);
   bool store_data(DataOffset offset, Bytes data);
   void insert_data(DataOffset offset, Bytes data);
   [[nodiscard]] bool is_in_window(DataOffset offset, std::size_t size) const {
@@ -79,6 +80,10 @@ class DataReceiver {
   ReceiveBuffer buffer_;
   std::optional<DataOffset> fin_offset_;
   TimePoint ack_request_time_ = kNever;
+  TimePoint next_sample_time_;
+  // Since the last sample: how far the subflows have advanced, and the gaps that this has left.
+  std::uint32_t advanced_bytes_ = 0;
+  std::uint32_t skipped_bytes_ = 0;
   std::uint32_t read_threshold_ = 0;
   bool peer_uses_64_bit_sequence_ = false;
   bool has_event_ = false;

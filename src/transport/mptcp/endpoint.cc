@@ -251,6 +251,10 @@ std::optional<Duration> Endpoint::take_input_delay() {
   return std::exchange(implementation_->min_input_delay, std::nullopt);
 }
 
+std::optional<InputSample> Endpoint::take_input_sample() {
+  return implementation_->context.load.take_input_sample();
+}
+
 void Endpoint::dispatch_events(TimePoint now) {
   Implementation& self = *implementation_;
   self.respond_to_load(now);

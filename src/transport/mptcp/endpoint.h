@@ -10,6 +10,7 @@
 #include "base/time.h"
 #include "transport/mptcp/config.h"
 #include "transport/mptcp/counters.h"
+#include "transport/mptcp/input_sample.h"
 #include "transport/mptcp/stream.h"
 #include "transport/wire/segment.h"
 
@@ -70,6 +71,8 @@ class Endpoint {
   void record_input_delay(Duration delay);
   // The least of those delays since the last call, which is that of a standing backlog.
   std::optional<Duration> take_input_delay();
+  // At most once per 100 ms.
+  std::optional<InputSample> take_input_sample();
   void dispatch_events(TimePoint now);
   void transmit(TimePoint now, PacketSink& sink);
   [[nodiscard]] TimePoint get_next_deadline() const;

@@ -1,5 +1,6 @@
 #include "transport/mptcp/load_controller.h"
 
+#include <algorithm>
 #include <utility>
 
 #include "base/bytes.h"
@@ -28,6 +29,9 @@ constexpr Duration kCriticalInputDelay = 120ms;
 constexpr std::size_t kMinTotalWindowSize = 6 * kMebibyte;
 constexpr std::size_t kMinWindowSize = 3 * kKibibyte;  // Two segments.
 constexpr std::size_t kMaxLimitedWindowSize = 256 * kKibibyte;
+// For one median. A few stalled modems must not decide it.
+constexpr std::size_t kMinQueueDelayCount = 5;
+constexpr std::size_t kMaxQueueDelayCount = 255;
 
 }  // namespace
 
@@ -39,7 +43,27 @@ void LoadController::record_input_delay(Duration delay, std::size_t sending_coun
   if (delay > kCriticalInputDelay) max_window_size_ = min_window_size_;
 }
 
+void LoadController::record_loss(double fraction) {
+  sample_sum_.loss_fraction += fraction;
+  ++loss_sample_count_;
+}
+
+void LoadController::record_queue_delay(Duration delay) {
+  if (queue_delays_.size() < kMaxQueueDelayCount) queue_delays_.push_back(delay);
+}
+
+void LoadController::finish_sample() {
+  sample_ = std::exchange(sample_sum_, {});
+  sample_->loss_fraction /= std::max(std::exchange(loss_sample_count_, 0), 1U);
+  if (queue_delays_.size() < kMinQueueDelayCount) return;
+  const auto median = queue_delays_.begin() + std::ssize(queue_delays_) / 2;
+  std::ranges::nth_element(queue_delays_, median);
+  sample_->queue_delay = *median;
+  queue_delays_.clear();
+}
+
 void LoadController::finish_interval(std::uint64_t packet_count, std::size_t connection_count) {
+  finish_sample();
   const std::uint64_t count = packet_count - std::exchange(packet_count_, packet_count);
   const bool is_high_load = connection_count >= kHighLoadConnectionCount;
   is_busy_ =

@@ -3,8 +3,11 @@
 
 #include <cstdint>
 #include <optional>
+#include <utility>
+#include <vector>
 
 #include "base/time.h"
+#include "transport/mptcp/input_sample.h"
 #include "transport/tcp/receiver.h"
 
 namespace haul::mptcp {
@@ -17,6 +20,12 @@ class LoadController {
 
   // `sending_count` is the number of connections that are sending data.
   void record_input_delay(Duration delay, std::size_t sending_count);
+  void record_payload(std::size_t byte_count) { sample_sum_.byte_count += byte_count; }
+  // Call it at most once per interval for each connection.
+  void record_loss(double fraction);
+  void record_queue_delay(Duration delay);
+  // That of the last interval, once.
+  std::optional<InputSample> take_input_sample() { return std::exchange(sample_, std::nullopt); }
   // `packet_count` is the endpoint's total of received packets.
   void finish_interval(std::uint64_t packet_count, std::size_t connection_count);
 
@@ -36,6 +45,8 @@ class LoadController {
   // One of this many intervals answers SYNs whatever the backlog.
   static constexpr std::uint32_t kSynIntervalCount = 8;
 
+  void finish_sample();
+
   bool is_always_busy_;
   bool is_busy_ = false;
   tcp::AckPolicy ack_policy_;
@@ -45,6 +56,10 @@ class LoadController {
   std::uint32_t backlog_interval_count_ = 0;  // In a row.
   std::optional<Duration> min_delay_;         // In this interval.
   bool has_many_senders_ = false;             // Likewise.
+  InputSample sample_sum_;                    // Likewise.
+  std::uint32_t loss_sample_count_ = 0;       // Likewise.
+  std::vector<Duration> queue_delays_;        // Since their last median.
+  std::optional<InputSample> sample_;
 };
 
 }  // namespace haul::mptcp

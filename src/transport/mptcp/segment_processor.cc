@@ -46,6 +46,7 @@ bool SegmentProcessor::process_segment() {
     handle_reset();
   }
   if (arrival_.verdict != tcp::Verdict::kAccept) return false;
+  if (arrival_.queue_delay) state_.context.load.record_queue_delay(*arrival_.queue_delay);
 
   if (subflow_.state == SubflowState::kJoining) connection_.complete_join(now_, subflow_);
   const bool has_dss = options_.dss && !is_in_first_flight();

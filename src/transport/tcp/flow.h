@@ -4,6 +4,7 @@
 #include <memory>
 
 #include "transport/tcp/handshake.h"
+#include "transport/tcp/queue_delay_estimator.h"
 #include "transport/tcp/receiver.h"
 #include "transport/tcp/sender.h"
 #include "transport/wire/icmp.h"
@@ -20,7 +21,8 @@ struct Arrival {
   std::uint64_t window = 0;
   // False for a keepalive or a duplicate, of which only the acknowledgement counts.
   bool is_in_window = false;
-  bool is_answer = false;  // See Sender::handle_ack().
+  bool is_answer = false;               // See Sender::handle_ack().
+  std::optional<Duration> queue_delay;  // See QueueDelayEstimator.
 };
 
 // The caller stores payload and then records it in the receiver, since only it knows whether the
@@ -61,6 +63,7 @@ class Flow {
   std::uint64_t last_sent_ack_offset_ = 1;
   std::uint32_t recent_timestamp_;  // For PAWS; only a segment within the window changes it.
   std::uint32_t echo_timestamp_;    // Also follows keepalives, whose sender needs their echo.
+  QueueDelayEstimator queue_delay_;
   std::uint8_t window_scale_;
   TimePoint next_challenge_time_ = TimePoint::min();
   Sender sender_;

@@ -27,6 +27,10 @@ class Receiver {
   static constexpr std::size_t kMaxOutOfOrderRangeCount = 4096;
 
   [[nodiscard]] std::uint64_t get_next_offset() const { return next_offset_; }
+  // The end of the highest range that has arrived.
+  [[nodiscard]] std::uint64_t get_highest_offset() const {
+    return out_of_order_.empty() ? next_offset_ : out_of_order_.get_ranges().back().end;
+  }
   [[nodiscard]] bool has_received(Range range) const { return !find_gap(range); }
   // The first part of `range` that has not arrived.
   [[nodiscard]] std::optional<Range> find_gap(Range range) const {

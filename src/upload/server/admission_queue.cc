@@ -1,8 +1,18 @@
 #include "upload/server/admission_queue.h"
 
 #include <algorithm>
+#include <vector>
 
 namespace haul::upload {
+namespace {
+
+// While a pool has waited for a round, newcomers with large uploads get one of this many
+// admissions.
+constexpr std::uint32_t kOverdueNewcomerPeriod = 8;
+// The links' limit preempts at most this fraction of the admitted pools in one interval.
+constexpr std::ptrdiff_t kExcessDivisor = 20;
+
+}  // namespace
 
 std::uint32_t AdmissionQueue::Member::get_min_priority() const {
   if (state_ != State::kWaiting) return 0;
@@ -11,22 +21,31 @@ std::uint32_t AdmissionQueue::Member::get_min_priority() const {
 }
 
 void AdmissionQueue::set_demand(TimePoint now, Member& member, std::optional<Priority> priority,
-                                bool is_file_small) {
-  if (priority == member.priority_) return;
+                                bool is_small) {
+  if (!priority) is_small = member.is_small_;
+  if (priority == member.priority_ && is_small == member.is_small_) return;
   if (member.sequence_ == 0) member.sequence_ = ++last_sequence_;
   const bool may_bypass = member.bypass_time_ != kNever || priority > member.priority_;
+  const bool has_bulk_slot = count_free_link_slots(/*is_small=*/false) > 0 && waiting_.empty();
+  const bool was_newcomer = newcomers_.erase(get_newcomer_rank(member)) > 0;
   end_bypass(member);
+  update_admitted_counts(member, -1);
   member.priority_ = priority;
+  member.is_small_ = is_small;
+  update_admitted_counts(member, 1);
+  if (was_newcomer) newcomers_.emplace(get_newcomer_rank(member), &member);
   if (!priority && waiting_.empty()) return remove_member(member);
   set_linger_end_time(member, priority ? kNever : now + kLingerDuration);
   if (member.state_ == Member::State::kAbsent) {
-    const bool has_room = waiting_.empty() && get_sending_count() < get_pool_limit();
-    if (has_room) return admit_member(now, member);
+    const bool has_slot = is_small ? count_free_link_slots(is_small) > 0 : has_bulk_slot;
+    if (has_slot && get_sending_count() < get_pool_limit()) return admit_member(now, member);
     enqueue_member(now, member);
-    if (member.slice_end_time_ <= now - kRoundDuration) {
-      member.is_file_small_ = is_file_small;
+    if (is_small || member.slice_end_time_ <= now - kRoundDuration)
       newcomers_.emplace(get_newcomer_rank(member), &member);
-    }
+  } else if (member.state_ == Member::State::kAdmitted && !is_small && !member.has_bulk_slice_) {
+    member.has_bulk_slice_ = has_bulk_slot;
+    if (!has_bulk_slot) preempt_member(now, member);
+    return;
   }
   if (may_bypass && member.state_ == Member::State::kWaiting) request_bypass(now, member);
 }
@@ -34,6 +53,7 @@ void AdmissionQueue::set_demand(TimePoint now, Member& member, std::optional<Pri
 void AdmissionQueue::remove_member(Member& member) {
   end_bypass(member);
   set_linger_end_time(member, kNever);
+  update_admitted_counts(member, -1);
   member.priority_.reset();
   const Member::State state = std::exchange(member.state_, Member::State::kAbsent);
   if (state == Member::State::kWaiting) dequeue_member(member);
@@ -47,15 +67,32 @@ std::size_t AdmissionQueue::get_pool_limit() const {
   return std::min(limit_.get_pool_count(), max_pool_count_);
 }
 
+PoolCounts AdmissionQueue::get_pool_counts() const {
+  return {.bulk_count = bulk_count_ + bypassing_.size(),
+          .small_count = small_count_,
+          .waiting_count = waiting_.size() - bypassing_.size()};
+}
+
+std::ptrdiff_t AdmissionQueue::count_free_link_slots(bool is_small) const {
+  return is_small ? static_cast<std::ptrdiff_t>(link_limits_.small_count - small_count_)
+                  : static_cast<std::ptrdiff_t>(link_limits_.bulk_count - bulk_count_);
+}
+
+void AdmissionQueue::update_admitted_counts(const Member& member, int change) {
+  if (member.state_ == Member::State::kAdmitted && member.priority_)
+    (member.is_small_ ? small_count_ : bulk_count_) += change;
+}
+
 void AdmissionQueue::admit_member(TimePoint now, Member& member) {
   end_bypass(member);
   if (member.state_ == Member::State::kWaiting) {
     dequeue_member(member);
-    due_admission_count_ = std::max(due_admission_count_ - 1, 0.0);
     member.handle_admission_change();
   }
   member.state_ = Member::State::kAdmitted;
   member.slice_start_time_ = now;
+  member.has_bulk_slice_ = !member.is_small_;
+  update_admitted_counts(member, 1);
   admitted_.emplace(Position(now, member.sequence_), &member);
 }
 
@@ -72,11 +109,12 @@ void AdmissionQueue::dequeue_member(const Member& member) {
 }
 
 AdmissionQueue::NewcomerRank AdmissionQueue::get_newcomer_rank(const Member& member) {
-  return {member.is_file_small_, {member.queue_time_, member.sequence_}};
+  return {member.is_small_, {member.queue_time_, member.sequence_}};
 }
 
 void AdmissionQueue::preempt_member(TimePoint now, Member& member) {
   ++preemption_count_;
+  update_admitted_counts(member, -1);
   admitted_.erase({member.slice_start_time_, member.sequence_});
   if (now - member.slice_start_time_ >= kMinSliceDuration) {
     member.queue_time_ = kNever;
@@ -130,12 +168,24 @@ void AdmissionQueue::process(TimePoint now) {
     end_time_slices(now);
     interval_start_time_ = now;
   }
-  while (!waiting_.empty() && get_sending_count() < get_pool_limit()) {
-    // A truck with little to send passes those with a backlog, but cannot starve them.
-    const bool admits_newcomer = std::exchange(is_newcomer_next_, !is_newcomer_next_);
-    admit_member(now, admits_newcomer && !newcomers_.empty() ? *newcomers_.rbegin()->second
-                                                             : *waiting_.begin()->second);
+  while (Member* member = select_next_member(now)) {
+    if (!member->is_small_ || member == waiting_.begin()->second)
+      due_admission_count_ = std::max(due_admission_count_ - 1, 0.0);
+    admit_member(now, *member);
   }
+}
+
+// A truck with little to send passes those with a backlog, but cannot starve them.
+AdmissionQueue::Member* AdmissionQueue::select_next_member(TimePoint now) {
+  if (waiting_.empty() || get_sending_count() >= get_pool_limit()) return nullptr;
+  Member* oldest = waiting_.begin()->second;
+  Member* newcomer = newcomers_.empty() ? nullptr : newcomers_.rbegin()->second;
+  if (newcomer != nullptr && count_free_link_slots(newcomer->is_small_) <= 0) newcomer = nullptr;
+  if (count_free_link_slots(oldest->is_small_) <= 0) return newcomer;
+  const bool is_overdue = oldest->queue_time_ <= now - kRoundDuration;
+  const std::uint32_t period =
+      is_overdue && newcomer != nullptr && !newcomer->is_small_ ? kOverdueNewcomerPeriod : 2;
+  return ++selection_count_ % period == 0 && newcomer != nullptr ? newcomer : oldest;
 }
 
 TimePoint AdmissionQueue::get_next_deadline() const {
@@ -161,19 +211,43 @@ void AdmissionQueue::end_time_slices(TimePoint now) {
     Member* member = find_expired_member();
     preempt_member(now, member != nullptr ? *member : *admitted_.rbegin()->second);
   }
-  if (!limit_.is_overloaded(now) && limit < max_pool_count_) return;
+  const bool is_thread_full = limit_.is_overloaded(now) || limit >= max_pool_count_;
+  const bool are_links_full =
+      link_limits_.is_saturated ||
+      (!waiting_.empty() && waiting_.begin()->first.first <= now - kMinSliceDuration);
+  if (!is_thread_full && !are_links_full) return;
 
   const Duration elapsed = std::min(now - interval_start_time_, 2 * AdmissionLimit::kInterval);
   const double round_share = static_cast<double>(admitted_.size() + waiting_.size()) *
                              to_seconds(elapsed) / to_seconds(kRoundDuration);
   due_admission_count_ = std::min({due_admission_count_ + round_share, 2 * round_share + 1,
                                    static_cast<double>(waiting_count)});
-  while (static_cast<double>(limit - std::min(limit, get_sending_count()) + 1) <=
-         due_admission_count_) {
+  if (are_links_full) {
+    const bool is_oldest_small = !waiting_.empty() && waiting_.begin()->second->is_small_;
+    const auto due_count = static_cast<std::ptrdiff_t>(due_admission_count_);
+    free_link_slots(now, is_oldest_small, due_count);
+    free_link_slots(now, !is_oldest_small, 0);
+  }
+  while (is_thread_full && static_cast<double>(limit - std::min(limit, get_sending_count()) + 1) <=
+                               due_admission_count_) {
     Member* member = find_expired_member();
     if (member == nullptr) return;
     preempt_member(now, *member);
   }
+}
+
+// Their shares already bound the bytes of the members beyond the limit, so those leave gradually.
+void AdmissionQueue::free_link_slots(TimePoint now, bool is_small, std::ptrdiff_t slot_count) {
+  const std::ptrdiff_t count = std::min(slot_count - count_free_link_slots(is_small),
+                                        slot_count + std::ssize(admitted_) / kExcessDivisor + 1);
+  std::vector<Member*> members;
+  for (auto entry = admitted_.begin(); entry != admitted_.end() && std::ssize(members) < count &&
+                                       now - entry->first.first >= kMinSliceDuration;
+       ++entry) {
+    Member* member = entry->second;
+    if (member->priority_ && member->is_small_ == is_small) members.push_back(member);
+  }
+  for (Member* member : members) preempt_member(now, *member);
 }
 
 }  // namespace haul::upload

@@ -10,6 +10,7 @@
 
 #include "upload/protocol/protocol.h"
 #include "upload/server/admission_limit.h"
+#include "upload/server/pipeline_limit.h"
 
 namespace haul::upload {
 
@@ -49,19 +50,21 @@ class AdmissionQueue {
     TimePoint bypass_time_ = kNever;    // Since when its urgent uploads have bypassed the queue.
     std::optional<Priority> priority_;  // The highest of its uploads, if it has any.
     State state_ = State::kAbsent;
-    bool is_file_small_ = false;
+    bool is_small_ = false;        // It has only small uploads.
+    bool has_bulk_slice_ = false;  // In this slice it may have large ones.
   };
 
   // The thread's CPU time never limits the admitted pools to fewer than `min_pool_count`.
   explicit AdmissionQueue(std::size_t min_pool_count) : limit_(min_pool_count) {}
 
-  // `priority` is the highest of the member's uploads, or nullopt if it has none. A member that
-  // starts to wait with only a small file precedes other newcomers.
+  // `priority` is the highest of the member's uploads, or nullopt if it has none. A member with
+  // only small uploads precedes other newcomers, and has a limit of its own on the links.
   void set_demand(TimePoint now, Member& member, std::optional<Priority> priority,
-                  bool is_file_small = false);
+                  bool is_small = false);
   void remove_member(Member& member);
   void record_input_delay(Duration delay) { limit_.record_input_delay(delay); }
-  // As many pools as the memory and the PipelineLimit allow.
+  void set_link_limits(const LinkLimits& limits) { link_limits_ = limits; }
+  // As many pools as the memory allows.
   void set_max_pool_count(std::size_t count) { max_pool_count_ = count; }
 
   void process(TimePoint now);
@@ -72,6 +75,7 @@ class AdmissionQueue {
     return admitted_.size() + bypassing_.size();
   }
   [[nodiscard]] std::size_t get_waiting_count() const { return waiting_.size(); }
+  [[nodiscard]] PoolCounts get_pool_counts() const;
   [[nodiscard]] std::uint64_t get_preemption_count() const { return preemption_count_; }
   [[nodiscard]] std::size_t get_pool_limit() const;
 
@@ -80,6 +84,11 @@ class AdmissionQueue {
   using NewcomerRank = std::pair<bool, Position>;
   using BypassRank = std::pair<Priority, Position>;
 
+  // Negative while the links' limit for such members is exceeded.
+  [[nodiscard]] std::ptrdiff_t count_free_link_slots(bool is_small) const;
+  [[nodiscard]] Member* select_next_member(TimePoint now);
+  // Call it with -1 before a change of the member's state or demand, and with 1 after it.
+  void update_admitted_counts(const Member& member, int change);
   void admit_member(TimePoint now, Member& member);
   void enqueue_member(TimePoint now, Member& member);
   void dequeue_member(const Member& member);
@@ -88,18 +97,23 @@ class AdmissionQueue {
   void end_bypass(Member& member);
   void set_linger_end_time(Member& member, TimePoint time);
   void end_time_slices(TimePoint now);
+  void free_link_slots(TimePoint now, bool is_small, std::ptrdiff_t slot_count);
   static NewcomerRank get_newcomer_rank(const Member& member);
   static BypassRank get_bypass_rank(const Member& member);
 
   AdmissionLimit limit_;
   std::size_t max_pool_count_ = SIZE_MAX;
+  LinkLimits link_limits_;
+  // Of the admitted members that have an upload.
+  std::size_t bulk_count_ = 0;
+  std::size_t small_count_ = 0;
   absl::btree_map<Position, Member*> admitted_;     // By the start of their slices.
   absl::btree_map<Position, Member*> waiting_;      // In the order of admission.
   absl::btree_map<BypassRank, Member*> bypassing_;  // A subset of waiting_.
   absl::btree_map<Position, Member*> lingering_;    // By the end of their lingering.
-  // The waiting pools without a slice in the last round. The last gets every second admission.
+  // The waiting pools that are small, or had no slice in the last round. The last is the next.
   absl::btree_map<NewcomerRank, Member*> newcomers_;
-  bool is_newcomer_next_ = false;
+  std::uint32_t selection_count_ = 0;
   std::uint64_t last_sequence_ = 0;
   std::uint64_t preemption_count_ = 0;
   double due_admission_count_ = 0;  // That the round needs, beyond those that have happened.

@@ -119,6 +119,38 @@ TEST_F(AdmissionQueueTest, EverySecondAdmissionGoesToTheLatestNewcomerAndFirstTo
   }
 }
 
+TEST_F(AdmissionQueueTest, APoolThatHasWaitedForARoundPrecedesNewcomersWithLargeFiles) {
+  queue_.set_max_pool_count(0);
+  add_pools(3);
+  now_ += 2 * AdmissionQueue::kRoundDuration;
+  add_pools(3);
+  queue_.set_max_pool_count(3);
+  queue_.process(now_);
+  for (const std::size_t index : {0, 1, 2}) EXPECT_TRUE(pools_[index].is_admitted()) << index;
+}
+
+TEST_F(AdmissionQueueTest, SmallPoolsPassThoseThatWaitForTheLinksUntilTheyOpenALargeFile) {
+  queue_.set_link_limits({.bulk_count = 2, .small_count = 3});
+  add_pools(4);
+  add_pools(4, 0, /*is_file_small=*/true);
+  EXPECT_EQ(count_pools(0), 5U);
+  ASSERT_TRUE(pools_[4].is_admitted());
+  queue_.set_demand(now_, pools_[4], 0, /*is_small=*/false);
+  queue_.process(now_);
+  EXPECT_FALSE(pools_[4].is_admitted());
+  EXPECT_TRUE(pools_[7].is_admitted());
+}
+
+TEST_F(AdmissionQueueTest, TheLinksLimitsStarveNeitherKindOfPool) {
+  queue_.set_link_limits({.bulk_count = 20, .small_count = 100});
+  add_pools(80);
+  add_pools(400, 0, /*is_file_small=*/true);
+  add_pools(20);
+  run_for(120s);
+  EXPECT_LE(queue_.get_pool_counts().bulk_count, 20U);
+  EXPECT_LT(longest_wait_, 40s);
+}
+
 TEST_F(AdmissionQueueTest, APoolKeepsItsPositionWithoutAnUpload) {
   queue_.set_max_pool_count(1);
   add_pools(2);

@@ -51,6 +51,13 @@ std::optional<Priority> DeferredOpens::find_highest_priority() const {
   return std::ranges::max_element(messages_, {}, &Message::priority)->priority;
 }
 
+bool DeferredOpens::has_large_upload() const {
+  return std::ranges::any_of(messages_, [](const Message& message) {
+    const Open* open = std::get_if<Open>(&message.body);
+    return open != nullptr && get_remaining_size(*open) > kMaxSmallUploadSize;
+  });
+}
+
 const DeferredOpens::Message* DeferredOpens::find_open(Handle handle) const {
   const auto message = std::ranges::find(messages_, handle, &Message::handle);
   return message == messages_.end() ? nullptr : &*message;

@@ -1,6 +1,7 @@
 // The messages of the handles that a pool opens while it is not admitted, until it is.
 #pragma once
 
+#include <algorithm>
 #include <optional>
 #include <variant>
 #include <vector>
@@ -8,6 +9,13 @@
 #include "upload/server/session_messages.h"
 
 namespace haul::upload {
+
+// Such an upload waits for no pool that has a larger one, and fits into its pool's share.
+inline constexpr std::uint64_t kMaxSmallUploadSize = 256 * kKibibyte;
+
+[[nodiscard]] inline std::uint64_t get_remaining_size(const Open& open) {
+  return open.expected_size - std::min(open.expected_size, open.known_committed_offset);
+}
 
 class DeferredOpens {
  public:
@@ -35,6 +43,7 @@ class DeferredOpens {
   [[nodiscard]] bool has_handle(Handle handle) const { return find_open(handle) != nullptr; }
   [[nodiscard]] std::size_t count_handles() const;
   [[nodiscard]] std::optional<Priority> find_highest_priority() const;
+  [[nodiscard]] bool has_large_upload() const;
 
  private:
   [[nodiscard]] const Message* find_open(Handle handle) const;

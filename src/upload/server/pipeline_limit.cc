@@ -2,7 +2,6 @@
 
 #include <algorithm>
 #include <cmath>
-#include <utility>
 
 #include "base/bytes.h"
 
@@ -10,72 +9,115 @@ namespace haul::upload {
 namespace {
 
 constexpr Duration kInterval = 100ms;
-constexpr Duration kRateAveragingTime = 500ms;
-// This queue keeps the links busy between two batches.
-constexpr Duration kTargetPeerDelay = 300ms;
 // A shorter congestion may follow a pause of a peer.
-constexpr Duration kMinCongestedDuration = 500ms;
-// Fewer trucks leave the peers' connections a sufficient share of a link.
+constexpr Duration kMinPeerCongestionDuration = 500ms;
+// Links stay saturated for this long after their congestion was above the second value.
+constexpr Duration kSaturationDuration = 2s;
+constexpr double kSaturatingCongestion = 0.5;
+// Fewer trucks leave the peers' connections a sufficient share of a link, and their common queue is
+// probably that of a depot or a cell.
 constexpr std::size_t kMinPoolCount = 8;
-// The delay changes the total size by at most the factor e in this time.
+// The limits change by at most the factor e in the first time, or in the second before a
+// congestion.
 constexpr Duration kAdjustmentTime = 1s;
+constexpr Duration kGrowthTime = 500ms;
 // Bytes per second and pool. Threads that see the same delay thereby converge to equal shares.
-constexpr double kAdditiveIncrease = 8 * kKibibyte;
+constexpr double kAdditiveIncrease = 4 * kKibibyte;
 // A long delay lasts while the links drain what was sent before a decrease. The total size
 // therefore stays above the bytes that are released in this time.
 constexpr Duration kMinPipelineDuration = 480ms;
-constexpr std::uint64_t kMinPoolShare = 16 * kKibibyte;  // One TLS record.
-// Smaller shares cost more packets per byte, and no longer hold the delay at its target.
-constexpr std::uint64_t kUsefulPoolShare = 64 * kKibibyte;
-// The limit ends above this share.
-constexpr std::uint64_t kMaxPoolShare = 4 * kMebibyte;
+constexpr double kMinPoolShare = 16 * kKibibyte;  // One TLS record.
+// Smaller shares cost more packets and messages per byte.
+constexpr double kUsefulPoolShare = 512 * kKibibyte;
+// The shares end above this size.
+constexpr double kMaxPoolShare = 4 * kMebibyte;
+constexpr double kMinPoolLimit = 4;
+// Pools leave later than the limit falls, so it stays above this fraction of those that send.
+constexpr double kMinLimitFraction = 0.7;
+constexpr double kSmallPoolsPerBulkPool = 16;
+// See AdmissionQueue::kRoundDuration and kMinSliceDuration.
+constexpr double kSlicesPerRound = 5;
 
 }  // namespace
 
-void PipelineLimit::record_release(std::uint64_t byte_count, Duration peer_delay) {
-  released_bytes_ += static_cast<double>(byte_count);
-  delay_byte_seconds_ += static_cast<double>(byte_count) * to_seconds(peer_delay);
-}
-
-void PipelineLimit::update_limit(TimePoint now, std::size_t sending_count,
-                                 std::size_t waiting_count) {
+void PipelineLimit::update_limit(TimePoint now, const PoolCounts& counts) {
   const Duration elapsed = now - interval_start_time_;
   if (elapsed < kInterval) return;
   interval_start_time_ = now;
-  sending_count_ = sending_count;
-  const double byte_count = std::exchange(released_bytes_, 0);
-  const double weight = std::min(to_seconds(elapsed) / to_seconds(kRateAveragingTime), 1.0);
-  release_rate_ += weight * (byte_count / to_seconds(elapsed) - release_rate_);
-  // Without a quorum nothing is released, and the limit stays as it is.
-  if (byte_count > 0) {
-    adjust_total_size(std::min(elapsed, 2 * kInterval),
-                      from_seconds(std::exchange(delay_byte_seconds_, 0) / byte_count),
-                      sending_count + waiting_count);
+  counts_ = counts;
+  links_.finish_interval(now, elapsed, compute_sending_load());
+
+  const Duration step = std::min(elapsed, 2 * kInterval);
+  const bool has_many_pools = counts.get_total() >= kMinPoolCount;
+  const double input_congestion = has_many_pools ? links_.get_input_congestion() : 0;
+  const double congestion = std::max(input_congestion, links_.get_peer_congestion());
+  peer_congestion_duration_ =
+      links_.get_peer_congestion() > 1 ? peer_congestion_duration_ + step : 0s;
+  if (!total_size_ && has_many_pools &&
+      (input_congestion > 1 || peer_congestion_duration_ >= kMinPeerCongestionDuration)) {
+    total_size_ = links_.get_input_rate() * to_seconds(kMinPipelineDuration);
   }
-  if (get_total_size() >= kMaxPoolShare * sending_count) total_size_.reset();
+  if (congestion > kSaturatingCongestion) {
+    if (now >= saturation_end_time_) saturation_start_time_ = now;
+    saturation_end_time_ = now + kSaturationDuration;
+  }
+
+  const double headroom = std::max(1 - congestion, total_size_ ? -1.0 : 0.0);
+  const double factor = std::exp(headroom * to_seconds(step) /
+                                 to_seconds(total_size_ ? kAdjustmentTime : kGrowthTime));
+  if (total_size_) adjust_total_size(step, factor);
+  adjust_pool_limit(factor);
 }
 
-void PipelineLimit::adjust_total_size(Duration elapsed, Duration peer_delay,
-                                      std::size_t pool_count) {
-  congested_duration_ = peer_delay > kTargetPeerDelay ? congested_duration_ + elapsed : 0s;
-  if (!total_size_ && (congested_duration_ < kMinCongestedDuration || pool_count < kMinPoolCount)) {
+double PipelineLimit::compute_sending_load() const {
+  return static_cast<double>(counts_.bulk_count) +
+         static_cast<double>(counts_.small_count) / kSmallPoolsPerBulkPool;
+}
+
+double PipelineLimit::compute_min_total_size() const {
+  return std::max(links_.get_release_rate() * to_seconds(kMinPipelineDuration),
+                  kMinPoolLimit * kMinPoolShare);
+}
+
+void PipelineLimit::adjust_total_size(Duration elapsed, double factor) {
+  const double increase =
+      kAdditiveIncrease * static_cast<double>(counts_.bulk_count) * to_seconds(elapsed);
+  total_size_ = std::max(total_size_.value_or(0) * factor + increase, compute_min_total_size());
+  if (total_size_ >= kMaxPoolShare * static_cast<double>(counts_.get_total())) total_size_.reset();
+}
+
+void PipelineLimit::adjust_pool_limit(double factor) {
+  const double load = compute_sending_load();
+  // What the pools do not need now is not saved up for the next burst.
+  const double max_limit = load * factor + kInitialPoolLimit;
+  if (!total_size_) {
+    pool_limit_ = std::clamp<double>(pool_limit_ * factor, kInitialPoolLimit, max_limit);
     return;
   }
-  const double size = total_size_.value_or(static_cast<double>(kMinPoolShare * pool_count));
-  const double error = std::max(1 - to_seconds(peer_delay) / to_seconds(kTargetPeerDelay), -1.0);
-  const double factor = std::exp(error * to_seconds(elapsed) / to_seconds(kAdjustmentTime));
-  const double increase = kAdditiveIncrease * static_cast<double>(pool_count) * to_seconds(elapsed);
-  total_size_ =
-      std::max(size * factor + increase, release_rate_ * to_seconds(kMinPipelineDuration));
+  // While the pools use up their shares, an increase goes to those.
+  if (factor < 1 || *total_size_ > 2 * compute_min_total_size())
+    pool_limit_ = std::max(pool_limit_ * factor, kMinLimitFraction * load);
+  pool_limit_ = std::min(std::max(pool_limit_, *total_size_ / kUsefulPoolShare), max_limit);
+  // Smaller shares keep a round short, as far as they can.
+  pool_limit_ = std::max(pool_limit_, static_cast<double>(counts_.get_total()) / kSlicesPerRound);
+  pool_limit_ = std::max(std::min(pool_limit_, *total_size_ / kMinPoolShare), kMinPoolLimit);
 }
 
 std::optional<std::uint64_t> PipelineLimit::get_pool_share() const {
   if (!total_size_) return std::nullopt;
-  return std::max(get_total_size() / sending_count_, kMinPoolShare);
+  const auto pool_count = static_cast<double>(std::max<std::size_t>(counts_.bulk_count, 1));
+  return static_cast<std::uint64_t>(
+      std::clamp<double>(*total_size_ / pool_count, kMinPoolShare, kGibibyte));
 }
 
-std::size_t PipelineLimit::get_max_pool_count() const {
-  return total_size_ ? get_total_size() / kUsefulPoolShare : SIZE_MAX;
+LinkLimits PipelineLimit::get_link_limits() const {
+  double small_count = pool_limit_ * kSmallPoolsPerBulkPool;
+  if (total_size_) small_count = std::min(small_count, *total_size_ / kMinPoolShare);
+  const TimePoint now = interval_start_time_;
+  return {.bulk_count = static_cast<std::size_t>(pool_limit_),
+          .small_count = std::max(static_cast<std::size_t>(small_count), kMinPoolCount),
+          .is_saturated = now < saturation_end_time_ &&
+                          now - saturation_start_time_ > kSaturationDuration * 3 / 2};
 }
 
 }  // namespace haul::upload

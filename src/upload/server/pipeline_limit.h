@@ -1,5 +1,5 @@
-// Bounds the bytes that the trucks of one thread have sent beyond their commits, while the links
-// between the servers are saturated. Thousands of subflows would otherwise displace the few
+// Bounds the bytes that the trucks of one thread have sent beyond their commits, and with them the
+// pools that send at once. Thousands of subflows would otherwise displace small files, and the few
 // connections that replicate their bytes. See journal/pipeline-limit.md.
 #pragma once
 
@@ -8,37 +8,60 @@
 #include <optional>
 
 #include "base/time.h"
+#include "upload/server/link_monitor.h"
 
 namespace haul::upload {
+
+// A small pool has only small uploads, and a bulk pool has a larger one.
+struct PoolCounts {
+  std::size_t bulk_count = 0;   // That send.
+  std::size_t small_count = 0;  // Likewise.
+  std::size_t waiting_count = 0;
+
+  [[nodiscard]] std::size_t get_total() const { return bulk_count + small_count + waiting_count; }
+};
+
+// Further pools must wait.
+struct LinkLimits {
+  std::size_t bulk_count = PTRDIFF_MAX;
+  std::size_t small_count = PTRDIFF_MAX;
+  // Otherwise the counts grow to admit every pool within seconds, or the congestion is new.
+  bool is_saturated = false;
+};
 
 // Performs no I/O and reads no clock.
 class PipelineLimit {
  public:
-  // See ingest::ReleasedReply.
-  void record_release(std::uint64_t byte_count, Duration peer_delay);
-  // Call it at least after each release.
-  void update_limit(TimePoint now, std::size_t sending_count, std::size_t waiting_count);
+  // As many bulk pools may start at once.
+  static constexpr std::size_t kInitialPoolLimit = 16;
 
-  // The unreleased bytes that one pool may have, or nullopt while there is no limit.
+  LinkMonitor& get_links() { return links_; }
+  // Call it at least after each release.
+  void update_limit(TimePoint now, const PoolCounts& counts);
+
+  // The unreleased bytes that one pool may have, or nullopt while no link is congested.
   [[nodiscard]] std::optional<std::uint64_t> get_pool_share() const;
-  // Further pools must wait for time slices.
-  [[nodiscard]] std::size_t get_max_pool_count() const;
-  // 0 while there is no limit.
+  [[nodiscard]] LinkLimits get_link_limits() const;
+  // 0 while the pools have no shares.
   [[nodiscard]] std::uint64_t get_total_size() const {
     return static_cast<std::uint64_t>(total_size_.value_or(0));
   }
 
  private:
-  void adjust_total_size(Duration elapsed, Duration peer_delay, std::size_t pool_count);
+  // In bulk pools.
+  [[nodiscard]] double compute_sending_load() const;
+  [[nodiscard]] double compute_min_total_size() const;
+  void adjust_total_size(Duration elapsed, double factor);
+  void adjust_pool_limit(double factor);
 
-  std::optional<double> total_size_;
-  std::size_t sending_count_ = 0;
-  double release_rate_ = 0;  // Bytes per second.
-  Duration congested_duration_{};
+  LinkMonitor links_;
+  PoolCounts counts_;
+  double pool_limit_ = kInitialPoolLimit;  // Of the bulk pools that send.
+  std::optional<double> total_size_;       // From a congestion on.
+  Duration peer_congestion_duration_{};
+  TimePoint saturation_start_time_;
+  TimePoint saturation_end_time_ = TimePoint::min();
   TimePoint interval_start_time_;
-  // In this interval.
-  double released_bytes_ = 0;
-  double delay_byte_seconds_ = 0;
 };
 
 }  // namespace haul::upload

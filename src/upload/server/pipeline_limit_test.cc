@@ -17,9 +17,22 @@ class PipelineLimitTest : public testing::Test {
  protected:
   void run_with_delay(Duration duration, Duration peer_delay, std::size_t pool_count = 100) {
     for (const TimePoint end_time = now_ + duration; now_ < end_time; now_ += kStep) {
-      limit_.record_release(kMebibyte, peer_delay);
-      limit_.update_limit(now_, pool_count, 0);
+      limit_.get_links().record_release(kMebibyte, peer_delay);
+      limit_.update_limit(now_, {.bulk_count = pool_count});
     }
+  }
+
+  // Nothing is released. Returns the number of pools that send at the end.
+  std::size_t run_with_input(Duration duration, const mptcp::InputSample& sample,
+                             std::size_t pool_count) {
+    std::size_t sending_count = 0;
+    for (const TimePoint end_time = now_ + duration; now_ < end_time; now_ += kStep) {
+      sending_count = std::min(limit_.get_link_limits().bulk_count, pool_count);
+      limit_.get_links().record_input_sample(sample);
+      limit_.update_limit(
+          now_, {.bulk_count = sending_count, .waiting_count = pool_count - sending_count});
+    }
+    return sending_count;
   }
 
   // The pools send `used_fraction` of their shares. Those bytes wait 500 ms for their batches, and
@@ -31,8 +44,9 @@ class PipelineLimitTest : public testing::Test {
       const double size = used_fraction * static_cast<double>(limit_.get_total_size());
       peer_delay = std::max<Duration>(from_seconds(size / kLinkRate) - 500ms, 0s);
       const double rate = std::min(kLinkRate, size / 0.5);
-      limit_.record_release(static_cast<std::uint64_t>(rate * to_seconds(kStep)), peer_delay);
-      limit_.update_limit(now_, 100, 0);
+      limit_.get_links().record_release(static_cast<std::uint64_t>(rate * to_seconds(kStep)),
+                                        peer_delay);
+      limit_.update_limit(now_, {.bulk_count = 100});
     }
     return peer_delay;
   }
@@ -47,7 +61,7 @@ TEST_F(PipelineLimitTest, AShortDelayOrABriefOneOrFewPoolsCauseNoLimit) {
   EXPECT_FALSE(limit_.get_pool_share());
   run_with_delay(10s, 3s, /*pool_count=*/7);
   EXPECT_FALSE(limit_.get_pool_share());
-  EXPECT_EQ(limit_.get_max_pool_count(), SIZE_MAX);
+  EXPECT_GE(limit_.get_link_limits().bulk_count, 16U);
 }
 
 TEST_F(PipelineLimitTest, TheLinkKeepsAShortQueue) {
@@ -61,8 +75,8 @@ TEST_F(PipelineLimitTest, FastPoolsGetWhatSlowOnesDoNotUse) {
 TEST_F(PipelineLimitTest, PoolsBeyondTheUsefulSharesWait) {
   run_with_delay(10s, 3s, /*pool_count=*/2000);
   EXPECT_EQ(limit_.get_pool_share(), 16 * kKibibyte);
-  EXPECT_GT(limit_.get_max_pool_count(), 200U);
-  EXPECT_LT(limit_.get_max_pool_count(), 500U);
+  EXPECT_GT(limit_.get_link_limits().bulk_count, 2000U / 5);
+  EXPECT_LT(limit_.get_link_limits().bulk_count, 2000U / 3);
 }
 
 TEST_F(PipelineLimitTest, TheLimitEndsWithTheCongestionOrTheLastPool) {
@@ -72,8 +86,39 @@ TEST_F(PipelineLimitTest, TheLimitEndsWithTheCongestionOrTheLastPool) {
   EXPECT_FALSE(limit_.get_pool_share());
   run_with_delay(1s, 3s);
   ASSERT_TRUE(limit_.get_pool_share());
-  limit_.update_limit(now_, 0, 0);
+  limit_.update_limit(now_, {});
   EXPECT_FALSE(limit_.get_pool_share());
+}
+
+TEST_F(PipelineLimitTest, ABurstStartsWithFewPoolsAndIsAdmittedWithinSecondsOnIdleLinks) {
+  run_with_input(1min, {}, /*pool_count=*/1);
+  EXPECT_LE(run_with_input(kStep, {}, 2000), 2 * PipelineLimit::kInitialPoolLimit);
+  EXPECT_EQ(run_with_input(2500ms, {}, 2000), 2000U);
+  EXPECT_FALSE(limit_.get_pool_share());
+}
+
+TEST_F(PipelineLimitTest, AQueueInFrontOfTheServerStartsTheLimitWithoutARelease) {
+  EXPECT_LT(run_with_input(5s, {.byte_count = 40'000, .queue_delay = 130ms}, 300), 16U);
+  EXPECT_TRUE(limit_.get_pool_share());
+  EXPECT_TRUE(limit_.get_link_limits().is_saturated);
+}
+
+TEST_F(PipelineLimitTest, OneLongQueueDelayCausesNoLimit) {
+  run_with_input(5s, {.queue_delay = 1ms}, 300);
+  run_with_input(kStep, {.queue_delay = 2s}, 300);
+  EXPECT_EQ(run_with_input(2s, {}, 300), 300U);
+  EXPECT_FALSE(limit_.get_pool_share());
+}
+
+TEST_F(PipelineLimitTest, LossCountsOnlyOnceMorePoolsBringNoMoreBytes) {
+  mptcp::InputSample sample{.loss_fraction = 0.2, .queue_delay = 20ms};
+  for (std::size_t count = 0; count < 300;) {
+    sample.byte_count = count * 10'000;
+    count = run_with_input(kStep, sample, 300);
+    ASSERT_FALSE(limit_.get_pool_share()) << count;
+  }
+  EXPECT_LT(run_with_input(3s, sample, 3000), 1000U);
+  EXPECT_TRUE(limit_.get_pool_share());
 }
 
 TEST(PoolPipelineTest, SmallAndUrgentFilesFitIntoTheirShares) {

@@ -168,11 +168,9 @@ class PoolTable::Implementation {
   }
 
   void apply_pool_limits(TimePoint now) {
-    context_.pipeline.update_limit(now, context_.admission.get_sending_count(),
-                                   context_.admission.get_waiting_count());
-    context_.admission.set_max_pool_count(std::min(
-        context_.config.max_admitted_pool_count,
-        std::max(context_.pipeline.get_max_pool_count(), context_.config.min_admitted_pool_count)));
+    context_.pipeline.update_limit(now, context_.admission.get_pool_counts());
+    context_.admission.set_link_limits(context_.pipeline.get_link_limits());
+    context_.admission.set_max_pool_count(context_.config.max_admitted_pool_count);
   }
 
   void poll_draining_pools(TimePoint now) {
@@ -221,6 +219,10 @@ void PoolTable::handle_reply(ingest::IngestReply reply) {
 
 void PoolTable::record_input_delay(Duration delay) {
   implementation_->get_context().admission.record_input_delay(delay);
+}
+
+void PoolTable::record_input_sample(const mptcp::InputSample& sample) {
+  implementation_->get_context().pipeline.get_links().record_input_sample(sample);
 }
 
 void PoolTable::set_memory_limits(std::size_t max_pool_count, std::size_t max_reassembly_bytes) {

@@ -5,6 +5,7 @@
 
 #include "base/random.h"
 #include "base/task.h"
+#include "transport/mptcp/input_sample.h"
 #include "upload/server/server_config.h"
 #include "upload/server/session_messages.h"
 
@@ -28,6 +29,8 @@ class PoolTable final : public Task {
   void handle_reply(ingest::IngestReply reply);
   // The load of the thread; see mptcp::Endpoint::take_input_delay().
   void record_input_delay(Duration delay);
+  // The load of its link; see mptcp::Endpoint::take_input_sample().
+  void record_input_sample(const mptcp::InputSample& sample);
   // Replace ServerConfig::max_admitted_pool_count and max_reassembly_bytes.
   void set_memory_limits(std::size_t max_pool_count, std::size_t max_reassembly_bytes);
   // Ends up to `count` sessions of pools without an open upload, but the newest of each pool.

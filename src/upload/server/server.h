@@ -19,6 +19,7 @@ class Server final : public Task {
   }
   void handle_reply(ingest::IngestReply reply) { pools_.handle_reply(std::move(reply)); }
   void record_input_delay(Duration delay) { pools_.record_input_delay(delay); }
+  void record_input_sample(const mptcp::InputSample& sample) { pools_.record_input_sample(sample); }
 
   void process(TimePoint now) override;
   [[nodiscard]] TimePoint get_next_deadline() const override {

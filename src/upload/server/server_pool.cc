@@ -95,7 +95,10 @@ void ServerPool::handle_message(TimePoint now, SessionId id, const Open& open) {
   if (defer_open(now, id, open)) return;
   Entry* entry = find_or_add_entry(now, id, open.handle);
   if (entry == nullptr) return;
-  if (!entry->priority) entry->priority = open.priority;
+  if (!entry->priority) {
+    entry->priority = open.priority;
+    entry->remaining_size = get_remaining_size(open);
+  }
   attach_session(*entry, id, true);
   finish_step(*entry, entry->upload.handle_open(truck_->name, open, context_.requests));
 }
@@ -139,7 +142,7 @@ void ServerPool::handle_reply(TimePoint now, const ingest::IngestReply& reply) {
     HAUL_CHECK(released->byte_count <= writer.unreleased_bytes);
     writer.unreleased_bytes -= released->byte_count;
     unreleased_bytes_ -= released->byte_count;
-    context_.pipeline.record_release(released->byte_count, released->peer_delay);
+    context_.pipeline.get_links().record_release(released->byte_count, released->peer_delay);
     if (writer.is_ended && writer.unreleased_bytes == 0) context_.writers.erase(reply.writer_id);
     return;
   }

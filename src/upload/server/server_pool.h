@@ -104,6 +104,7 @@ class ServerPool final : public std::enable_shared_from_this<ServerPool>,
     ingest::WriterId writer_id = 0;  // 0 while there is none.
     absl::InlinedVector<SessionId, 2> session_ids;
     std::optional<Priority> priority;  // Unset for a reservation, which never waits.
+    std::uint64_t remaining_size = 0;  // At its Open.
     TimePoint drain_start_time = kNever;
     bool is_reported_closed = false;  // It still stores the bytes that were in flight.
   };
@@ -138,6 +139,7 @@ class ServerPool final : public std::enable_shared_from_this<ServerPool>,
   template <typename Message>
   bool defer_message(SessionId id, const Message& message);
   [[nodiscard]] std::optional<Priority> find_highest_priority() const;
+  [[nodiscard]] bool has_large_upload() const;
   [[nodiscard]] bool must_wait(const Entry& entry) const;
   void apply_admission(TimePoint now);
   [[nodiscard]] std::optional<std::uint32_t> compute_session_share() const;

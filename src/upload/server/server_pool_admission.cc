@@ -11,7 +11,6 @@ namespace {
 constexpr Duration kDrainIdleTimeout = 1s;
 // For a truck that keeps sending.
 constexpr Duration kDrainTimeout = 5s;
-constexpr std::uint64_t kMaxSmallFileSize = 256 * kKibibyte;
 
 Failed make_wait_request(Handle handle) {
   return {handle, ErrorCause::kOverloaded,
@@ -29,8 +28,9 @@ bool ServerPool::defer_open(TimePoint now, SessionId id, const Open& open) {
   if (defer_message(id, open)) return true;
   if (find_entry(open.handle) != nullptr || closed_handles_.find(open.handle)) return false;
   mark_admission_changed();
-  context_.admission.set_demand(now, *this, std::max(get_priority(), std::optional(open.priority)),
-                                open.expected_size <= kMaxSmallFileSize);
+  context_.admission.set_demand(
+      now, *this, std::max(get_priority(), std::optional(open.priority)),
+      get_remaining_size(open) <= kMaxSmallUploadSize && !has_large_upload());
   if (open.priority >= get_min_priority()) return false;
   if (!deferred_opens_.add_message(id, open)) {
     append_frame(get_output(id).frames, make_wait_request(open.handle));
@@ -58,6 +58,12 @@ std::optional<Priority> ServerPool::find_highest_priority() const {
   return priority;
 }
 
+bool ServerPool::has_large_upload() const {
+  return deferred_opens_.has_large_upload() || std::ranges::any_of(entries_, [](const auto& entry) {
+           return entry.second->remaining_size > kMaxSmallUploadSize;
+         });
+}
+
 bool ServerPool::must_wait(const Entry& entry) const {
   return entry.priority && *entry.priority < get_min_priority();
 }
@@ -65,7 +71,7 @@ bool ServerPool::must_wait(const Entry& entry) const {
 void ServerPool::apply_admission(TimePoint now) {
   if (sessions_.empty()) return context_.admission.remove_member(*this);
   while (std::exchange(is_admission_changed_, false)) {
-    context_.admission.set_demand(now, *this, find_highest_priority());
+    context_.admission.set_demand(now, *this, find_highest_priority(), !has_large_upload());
     const std::vector<DeferredOpens::Message> messages =
         deferred_opens_.take_messages(get_min_priority());
     // The truck has opened these again, and the old handles would use up its credit.
@@ -98,8 +104,8 @@ std::optional<std::uint32_t> ServerPool::compute_session_share() const {
   for (const auto& [handle, entry] : entries_) {
     const std::uint64_t size = entry->upload.get_expected_size();
     if (entry->priority > 0)
-      share = std::max(share, *pool_share + kMaxSmallFileSize);
-    else if (size <= kMaxSmallFileSize)
+      share = std::max(share, *pool_share + kMaxSmallUploadSize);
+    else if (size <= kMaxSmallUploadSize)
       share = std::max(share, *pool_share + size);
   }
   return static_cast<std::uint32_t>(share);
