@@ -17,5 +17,10 @@ anyway, so the wait would stop none.
 **Rejected:** Waiting from the start of the process would stop running agents after a power failure with one dead server and the archive
 down. Waiting beyond the rebuild would let one damaged list stop every truck after each reboot.
 
-**Remaining, and cost:** A restored server of a cluster still serves until it has caught up with its peers, and after a rebuild that ends
-before the lists are read. After a reboot of all servers during an outage of the archive, orders and reports now wait for it too, and `send` exits with 75 only after 61 s.
+**Before and after the rebuild.** Two restored servers beside a dead one never start it. They refused orders, but showed the fleet's
+reports to the revoked operator. So requests to the admin API now wait from the start of a process whose disk may be a backup, until it
+has read the lists or merged those of a peer that does not wait. A damaged list then blocks them after a reboot of all servers, and
+`haul status` names it. `RevocationReplicatorTest.RestoredDisksAuthorizeNoHolderBeforeOneHasReadTheArchive` shows the rule.
+
+**Remaining, and cost:** A restored server of a cluster still accepts a revoked truck until it has caught up with its peers, and after a
+rebuild that ends before the lists are read. After a reboot of all servers during an outage of the archive, orders and reports now wait for it too, and `send` exits with 75 only after 61 s.

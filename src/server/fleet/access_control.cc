@@ -87,14 +87,15 @@ void AccessControl::wait_for_revocations(TimePoint now, std::vector<std::string>
 void AccessControl::authorize_holder(TimePoint now, const tls::Identity& holder,
                                      ResultCallback callback) {
   auto check_serial = [this, holder, callback = std::move(callback)](const Expected<>& result) {
-    if (!tls::is_revoked(state_.revoked_serials, holder)) return callback(result);
+    if (!tls::is_revoked(revocations_.get_serials(), holder)) return callback(result);
     callback(make_error(ErrorCause::kPermissionDenied, "the certificate is revoked (serial={})",
                         holder.serial));
   };
   std::vector<std::string> servers;
   if (peers_ && replicator_.count_required_witnesses() == 0) servers = *peers_;
-  if (confirm_revocations(now, servers)) return check_serial({});
+  if (confirm_revocations(now, servers) && !revocations_.may_lack_lists()) return check_serial({});
   wait_for_revocations(now, std::move(servers), std::move(check_serial));
+  waiters_.back().needs_lists = true;
 }
 
 void AccessControl::start_comparison(TimePoint now, const std::string& server) {
@@ -189,12 +190,15 @@ void AccessControl::release_waiters(TimePoint now) {
   next_release_time_ = now + kComparisonRetryInterval;
   update_majority_time(now);
   for (auto waiter = waiters_.begin(); waiter != waiters_.end();) {
-    if (is_confirmed(waiter->time, waiter->servers)) {
+    const bool lacks_lists = waiter->needs_lists && revocations_.may_lack_lists();
+    if (!lacks_lists && is_confirmed(waiter->time, waiter->servers)) {
       waiter->callback({});
-    } else if (now >= waiter->time + kConfirmationTimeout && revocations_.is_awaiting_archive()) {
-      waiter->callback(make_error(ErrorCause::kUnavailable,
-                                  "this server is new or rebuilding, and has not read the "
-                                  "revocation lists of the export target; see `haul status`"));
+    } else if (now >= waiter->time + kConfirmationTimeout &&
+               (lacks_lists || revocations_.is_awaiting_archive())) {
+      waiter->callback(
+          make_error(ErrorCause::kUnavailable,
+                     "this server is new, rebooted or rebuilding, and has not read the "
+                     "revocation lists of the export target; see `haul status`"));
     } else if (now >= waiter->time + kConfirmationTimeout) {
       waiter->callback(make_error(
           ErrorCause::kUnavailable,

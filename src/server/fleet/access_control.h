@@ -52,7 +52,7 @@ class AccessControl final : public Task {
   void wait_for_revocations(TimePoint now, std::vector<std::string> servers,
                             ResultCallback callback);
   // Succeeds if the certificate of `holder` is not revoked, by confirm_revocations() with any
-  // peer. `callback` may run inside this call.
+  // peer, once the server lacks no list of the archive. `callback` may run inside this call.
   void authorize_holder(TimePoint now, const tls::Identity& holder, ResultCallback callback);
 
   void process(TimePoint now) override;
@@ -69,6 +69,7 @@ class AccessControl final : public Task {
     TimePoint time;
     std::vector<std::string> servers;
     ResultCallback callback;
+    bool needs_lists = false;  // See RevocationReplicator::may_lack_lists().
   };
 
   void start_comparison(TimePoint now, const std::string& server);

@@ -62,9 +62,10 @@ struct DocumentReply {
   // Both with `voter_digest`, and of the running process.
   bool has_new_disk = false;
   bool was_current = false;
+  bool may_lack_lists = false;  // With `revocation_digest`.
   HAUL_FIELDS(bucket_digests, documents, truncated_bucket, access_digest, revocation_digest,
               revocation_page, voter_digest, is_current, is_awaiting_archive, has_new_disk,
-              was_current)
+              was_current, may_lack_lists)
 };
 
 }  // namespace haul::fleet

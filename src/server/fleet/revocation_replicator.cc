@@ -95,7 +95,8 @@ DocumentReply RevocationReplicator::handle_request(const RevocationRequest& requ
   }
   DocumentReply reply{.access_digest = store_.get_table().get_access_digest(),
                       .revocation_digest = digest_,
-                      .is_awaiting_archive = is_awaiting_archive()};
+                      .is_awaiting_archive = is_awaiting_archive(),
+                      .may_lack_lists = may_lack_lists_};
   if (request.offset && *request.offset < offer_.size()) {
     const Bytes rest = Bytes(offer_).subspan(*request.offset);
     const Bytes page = rest.first(std::min(rest.size(), kOfferPageSize));
@@ -124,6 +125,7 @@ void RevocationReplicator::request_digest(
       [this, server, callback = std::move(callback)](const std::optional<DocumentReply>& reply) {
         const bool is_merged = reply && handle_digest(server, reply->revocation_digest);
         if (is_merged && !reply->is_awaiting_archive) is_awaiting_archive_ = false;
+        if (is_merged && !reply->may_lack_lists) may_lack_lists_ = false;
         if (is_merged && reply->revocation_digest != digest_) push_lists(server);
         if (callback) callback(reply ? &*reply : nullptr, is_merged);
       });

@@ -66,6 +66,10 @@ class RevocationReplicator final : public Task {
   // The same for a disk that may be a backup. No offer ends it, since the peers' may be too.
   void set_restoring(bool is_restoring) { is_restoring_ = is_restoring; }
   [[nodiscard]] bool is_awaiting_archive() const { return is_awaiting_archive_ || is_restoring_; }
+  // Its disk may be a backup, and it has not read the archive's lists. This stops no truck, since a
+  // reboot looks the same. It also ends with the offer of a peer for which it is false.
+  void set_may_lack_lists(bool may_lack_lists) { may_lack_lists_ = may_lack_lists; }
+  [[nodiscard]] bool may_lack_lists() const { return may_lack_lists_; }
 
   void process(TimePoint now) override;
   [[nodiscard]] TimePoint get_next_deadline() const override;
@@ -111,6 +115,7 @@ class RevocationReplicator final : public Task {
   bool is_caught_up_ = false;
   bool is_awaiting_archive_ = false;
   bool is_restoring_ = false;
+  bool may_lack_lists_ = false;
   bool is_upgrading_ = false;
   TimePoint next_poll_time_;
 };

@@ -70,6 +70,22 @@ TEST_F(RevocationReplicatorTest, UnsignedSerialsSurviveTheReplacementOfEveryDisk
   for (const char* server : {"0", "1", "2"}) EXPECT_THAT(get_unsigned_serials(server), IsEmpty());
 }
 
+TEST_F(RevocationReplicatorTest, RestoredDisksAuthorizeNoHolderBeforeOneHasReadTheArchive) {
+  for (const char* name : {"0", "1", "2"}) hosts_[name];
+  for (const char* name : {"0", "1"})
+    start_server(name).access->get_revocations().set_may_lack_lists(true);
+  advance_time(5s);
+  EXPECT_TRUE(get_access("1").is_current);
+  const Expected<> early_result = authorize_holder("1", "0A");
+  ASSERT_FALSE(early_result);
+  EXPECT_TRUE(early_result.error().is_temporary());
+  RevocationReplicator& revocations = get_process("0").access->get_revocations();
+  EXPECT_TRUE(revocations.merge_signed_list(format_list("ca", {"0A"})));
+  revocations.set_may_lack_lists(false);
+  EXPECT_EQ(authorize_holder("1", "0A").error().cause, ErrorCause::kPermissionDenied);
+  EXPECT_TRUE(authorize_holder("1", "0B"));
+}
+
 TEST_F(RevocationReplicatorTest, AnUpgradedDiskTrustsOneWitnessUntilEveryPeerHasAnswered) {
   store_unsigned_serials("1", {"0A"});
   hosts_["1"].is_isolated = hosts_["1"].is_disk_upgraded = hosts_["2"].is_disk_upgraded = true;

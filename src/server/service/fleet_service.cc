@@ -83,6 +83,7 @@ void FleetService::connect_revocation_store() {
   store->set_hooks({std::bind_front(&fleet::RevocationReplicator::list_signed_lists, revocations),
                     std::bind_front(&fleet::RevocationReplicator::merge_signed_list, revocations)});
   revocations->set_awaiting_archive(store->is_first_read_pending());
+  revocations->set_may_lack_lists(backend_.get_node().may_lack_history());
 }
 
 void FleetService::update_revocation_store() {
@@ -90,6 +91,7 @@ void FleetService::update_revocation_store() {
   if (store == nullptr) return;
   fleet::RevocationReplicator& revocations = access_.get_revocations();
   if (!store->is_first_read_pending()) revocations.set_awaiting_archive(false);
+  if (store->has_read_lists()) revocations.set_may_lack_lists(false);
   const cluster::Node& node = backend_.get_node();
   revocations.set_restoring(!store->has_read_lists() && node.may_lack_history() &&
                             node.is_rebuilding());
