@@ -269,6 +269,26 @@ paths:
       responses:
         "200": {$ref: "#/components/responses/Archive"}
         default: {$ref: "#/components/responses/Error"}
+  /v1/archive/objects:
+    get:
+      operationId: listArchiveObjects
+      summary: List the keys of a truck's objects, including those that no record names
+      parameters:
+        - $ref: "#/components/parameters/truck"
+        - {name: partial, in: query, schema: {type: boolean}, description: The exported prefixes instead of the complete objects.}
+        - $ref: "#/components/parameters/cursor"
+      responses:
+        "200":
+          description: One page, which may be empty before the last.
+          content:
+            application/json:
+              schema:
+                type: object
+                required: [keys, next_cursor]
+                properties:
+                  keys: {type: array, items: {type: string}}
+                  next_cursor: {type: [string, "null"]}
+        default: {$ref: "#/components/responses/Error"}
   /v1/archive/verify:
     post:
       operationId: verifyArchive

@@ -2,7 +2,10 @@
 
 import json
 
+import pytest
+
 from harness import wait_until
+from harness.admin_api import call_api
 from harness.export_checks import export_files, make_config, write_files
 from harness.s3_stub import make_error
 from test_archive_identity import start_on_empty_disks, wait_for_archive_check
@@ -24,11 +27,10 @@ def rebuild_index(stub, tier):
     wait_for_archive_check(tier)
 
 
-@expect_failure()
-def test_erase_deletes_an_object_whose_manifest_was_not_written(testbed, has_trigger):
+def rebuild_after_export(testbed, lacks_manifest):
     stub, tier = start_tier(testbed, 3, settings="")
     export_files(tier, {"first.mp4": 1000})
-    if has_trigger:
+    if lacks_manifest:
         refuse_index_writes(stub, "/s/")
         tier.send_files(list(write_files(testbed, {"second.mp4": 1000}, seed=1)))
         wait_until(lambda: len(stub.list_keys()) == 2, "the second object")
@@ -38,8 +40,24 @@ def test_erase_deletes_an_object_whose_manifest_was_not_written(testbed, has_tri
     server = tier.servers[0]
     verification = server.run_admin("archive verify")
     assert verification.returncode == 0, verification.stderr
+    return stub, server
+
+
+@pytest.mark.parametrize("has_trigger", [False, True])
+def test_erase_names_an_object_whose_manifest_was_not_written(testbed, has_trigger):
+    stub, server = rebuild_after_export(testbed, lacks_manifest=has_trigger)
     erasure = server.run_admin("erase", "--truck", "truck-1", "--yes")
-    check_promise(erasure.returncode != 0 or not stub.list_keys(),
+    keys = stub.list_keys()
+    assert erasure.returncode == len(keys) == has_trigger, erasure.stderr
+    assert all(key in erasure.stderr for key in keys)
+    assert call_api(server, "/v1/archive/objects", {"truck": "truck-1"})["keys"] == list(keys)
+
+
+@expect_failure()
+def test_erase_by_prefix_names_an_object_without_a_manifest(testbed, has_trigger):
+    stub, server = rebuild_after_export(testbed, lacks_manifest=has_trigger)
+    erasure = server.run_admin("erase", "--prefix", "second", "--yes")
+    check_promise(erasure.returncode != 0 or len(stub.list_keys()) == 1,
                   f"erase exits with 0 and leaves {stub.list_keys()}")
 
 

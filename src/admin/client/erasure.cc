@@ -9,6 +9,7 @@
 
 #include "admin/client/client_pool.h"
 #include "admin/client/policy.h"
+#include "admin/client/unrecorded_objects.h"
 #include "base/plural.h"
 #include "base/text.h"
 
@@ -125,7 +126,12 @@ class Erasure {
                                                  : "a repetition fails too until this is resolved",
                         failure_->message);
     }
-    if (request_.is_dry_run || held_count_ + locked_count_ == 0) return {};
+    if (request_.is_dry_run) return {};
+    if (held_count_ + locked_count_ == 0) {
+      // Only a truck's directory shows which objects the request covers.
+      if (!request_.truck || !request_.name_prefix.empty() || is_by_age()) return {};
+      return require_no_unrecorded_objects(client_, *request_.truck, kept_keys_);
+    }
     std::vector<std::string> causes;
     if (held_count_ > 0)
       causes.push_back(fmt::format("{} held versions stay until `haul hold release`", held_count_));
@@ -283,6 +289,7 @@ class Erasure {
       ++version_count_;
       byte_count_ += entry.committed_offset;
       kept_object_count_ += result->kept_keys.size();
+      kept_keys_.insert(result->kept_keys.begin(), result->kept_keys.end());
     } else {
       event = "failed";
       ++failure_count_;
@@ -383,6 +390,7 @@ class Erasure {
   std::uint64_t backdated_count_ = 0;
   std::uint64_t postdated_count_ = 0;
   std::set<std::string> missing_servers_;
+  std::set<std::string> kept_keys_;
   std::optional<Error> failure_;  // A temporary one if there is any.
 };
 

@@ -50,6 +50,23 @@ Expected<bool> parse_verification_request(QueryParameters parameters) {
   return accepts_loss;
 }
 
+Expected<catalog::ObjectQuery> parse_object_query(QueryParameters parameters) {
+  catalog::ObjectQuery query;
+  ParameterReader reader(std::move(parameters));
+  reader.read_required("truck", query.truck, parse_text);
+  reader.read_optional("partial", query.is_partial, parse_flag);
+  reader.read_optional("cursor", query.cursor, parse_text);
+  HAUL_TRY(reader.finish_reading());
+  return query;
+}
+
+server::HttpResponse make_object_response(const catalog::ObjectPage& page) {
+  JsonWriter json;
+  json.add_texts("keys", page.keys);
+  json.add_text_or_null("next_cursor", page.next_cursor);
+  return json.finish_response();
+}
+
 server::HttpResponse make_archive_response(const std::vector<catalog::MemberReport>& reported) {
   const catalog::ArchiveRegister merged = catalog::merge_reported_registers(reported);
   std::vector<catalog::MemberReport> members = reported;

@@ -35,6 +35,18 @@ struct PassProgress {
   HAUL_FIELDS(checked_upload_count, is_finished, defect_count, defects)
 };
 
+// Of the objects with one truck's bytes, whether or not a record names them.
+struct ObjectQuery {
+  std::string truck;
+  bool is_partial = false;  // Selects the exported prefixes instead of the complete objects.
+  std::string cursor;
+};
+
+struct ObjectPage {
+  std::vector<std::string> keys;
+  std::string next_cursor;  // Empty on the last page.
+};
+
 struct ArchiveReport {
   ArchiveRegister archive_register;
   LocationHash configured_location = 0;  // As in ArchiveAnnouncement.

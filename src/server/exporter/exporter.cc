@@ -15,6 +15,7 @@
 #include "server/exporter/work/content_checker.h"
 #include "server/exporter/work/object_check.h"
 #include "server/exporter/work/object_locks.h"
+#include "server/exporter/work/truck_objects.h"
 #include "server/exporter/work/version_purge.h"
 #include "server/exporter/work/work_planner.h"
 
@@ -95,6 +96,11 @@ class StoreExporter final : public Exporter {
 
   [[nodiscard]] catalog::ArchiveReport make_archive_report() const override {
     return verification_.make_report();
+  }
+
+  void list_truck_objects(const catalog::ObjectQuery& query,
+                          Callback<catalog::ObjectPage> callback) override {
+    exporter::list_truck_objects(context_, query, std::move(callback));
   }
 
   [[nodiscard]] RevocationStore* get_revocation_store() override {

@@ -21,6 +21,9 @@ class Exporter : public Task, public catalog::Archive {
   [[nodiscard]] virtual ExportStatistics get_statistics() const = 0;
   // Precondition: it has a target.
   [[nodiscard]] virtual catalog::ArchiveReport make_archive_report() const = 0;
+  // Precondition: it has a target.
+  virtual void list_truck_objects(const catalog::ObjectQuery& query,
+                                  catalog::Callback<catalog::ObjectPage> callback) = 0;
   // Null without a target.
   [[nodiscard]] virtual RevocationStore* get_revocation_store() = 0;
 };

@@ -34,6 +34,16 @@ class ArchiveRoutes {
         exchange.respond);
   }
 
+  Expected<> list_objects(const AdminService::Exchange& exchange) const {
+    const Expected<catalog::ObjectQuery> query = admin::parse_object_query(exchange.parameters);
+    HAUL_TRY(query);
+    backend_.list_truck_objects(*query, [respond = exchange.respond](
+                                            const Expected<catalog::ObjectPage>& page) {
+      respond(page ? admin::make_object_response(*page) : admin::make_error_response(page.error()));
+    });
+    return {};
+  }
+
  private:
   Expected<> change_register(const Planner& plan, const HttpResponder& respond) const {
     // Planning again succeeds only if every member has stored the register.
@@ -93,6 +103,8 @@ void add_archive_routes(AdminService& admin, Backend& backend, const std::string
   const auto routes = std::make_shared<ArchiveRoutes>(backend, server_name);
   admin.add_route(
       {"GET", admin::kArchivePath, std::bind_front(&ArchiveRoutes::get_status, routes)});
+  admin.add_route(
+      {"GET", admin::kArchiveObjectsPath, std::bind_front(&ArchiveRoutes::list_objects, routes)});
   admin.add_route(
       {"POST", admin::kArchiveMovePath, std::bind_front(&ArchiveRoutes::move_archive, routes)});
   admin.add_route({"POST", admin::kArchiveVerificationPath,

@@ -221,6 +221,13 @@ catalog::ArchiveReport Backend::make_archive_report() const {
   return report;
 }
 
+void Backend::list_truck_objects(const catalog::ObjectQuery& query,
+                                 catalog::Callback<catalog::ObjectPage> callback) {
+  if (destinations_.target) return exporter_->list_truck_objects(query, std::move(callback));
+  if (!cluster_->get_node().lacks_export_target()) return callback(catalog::ObjectPage{});
+  callback(make_error(ErrorCause::kUnavailable, "{}", cluster_->get_status().node.export_failure));
+}
+
 void Backend::merge_archive_register(const std::optional<catalog::ArchiveRegister>& other,
                                      catalog::Callback<> callback) {
   if (!other) return callback({});

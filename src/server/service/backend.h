@@ -50,6 +50,9 @@ class Backend {
   void send_query(const std::vector<std::string>& servers, Buffer request,
                   std::function<void(cluster::QueryAnswers)> callback);
   [[nodiscard]] catalog::ArchiveReport make_archive_report() const;
+  // Without an export target, the page is empty.
+  void list_truck_objects(const catalog::ObjectQuery& query,
+                          catalog::Callback<catalog::ObjectPage> callback);
   // `callback` runs once the merged register is durable.
   void merge_archive_register(const std::optional<catalog::ArchiveRegister>& other,
                               catalog::Callback<> callback);

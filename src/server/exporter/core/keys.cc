@@ -161,6 +161,12 @@ std::string KeyLayout::make_attempt_key(const upload::VersionKey& key, const Sha
   return get_root() + make_labelled_path(key, label, kMaxFileNameLength - max_object_name_length);
 }
 
+std::string KeyLayout::make_truck_directory(const std::string& truck, bool is_partial) const {
+  const std::string path = make_labelled_path({truck, "name"}, "", 0);
+  return fmt::format("{}{}{}", get_root(), is_partial ? kPartialDirectory : "",
+                     path.substr(0, path.find('/') + 1));
+}
+
 std::string KeyLayout::make_partial_prefix(const catalog::Version& version) const {
   const auto& [key, state] = version;
   const bool is_named_by_content =
@@ -181,6 +187,15 @@ std::string KeyLayout::make_partial_key(const catalog::Version& version, std::ui
   return fmt::format("{}{}-of-{}.{}.{}", make_partial_prefix(version), size,
                      std::max(size, version.state.expected_size), version.state.get_generation(),
                      hash_checksum_list(checksum_list));
+}
+
+// The label is a SHA-256 or an upload id.
+bool has_content_label(std::string_view object_key) {
+  constexpr std::size_t kMinLabelLength = 2 * sizeof(upload::VersionId);
+  const std::size_t separator = object_key.find('@', object_key.rfind('/') + 1);
+  if (separator == std::string_view::npos) return false;
+  const std::string_view label = object_key.substr(separator + 1, kMinLabelLength);
+  return label.size() == kMinLabelLength && std::ranges::all_of(label, absl::ascii_isxdigit);
 }
 
 std::string_view get_truck_component(std::string_view object_key) {

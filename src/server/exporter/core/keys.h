@@ -51,6 +51,9 @@ struct KeyLayout {
                                              const Sha256Digest& sha256,
                                              upload::Ordinal ordinal) const;
 
+  // Of all complete keys of `truck`, or of all its partial keys.
+  [[nodiscard]] std::string make_truck_directory(const std::string& truck, bool is_partial) const;
+
   // The start of every partial key of one version, and of those of some other names.
   [[nodiscard]] std::string make_partial_prefix(const catalog::Version& version) const;
   // Has an object for each prefix whose export has begun, named as the rest of its partial key. No
@@ -66,6 +69,8 @@ std::string make_format1_content_key(const upload::VersionKey& key, const Sha256
 std::vector<std::string> make_format1_partial_prefixes(const upload::VersionKey& key,
                                                        const Sha256Digest& sha256);
 
+// False for an object that another program has put into a truck's directory.
+bool has_content_label(std::string_view object_key);
 // The component of a complete or partial key that stands for the truck.
 std::string_view get_truck_component(std::string_view object_key);
 // Empty unless `object_key` is a partial key of the version that has `partial_prefix`.

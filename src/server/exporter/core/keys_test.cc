@@ -19,6 +19,19 @@ TEST(KeysTest, KeepsAnOrdinaryPathAndItsExtension) {
             "t/a.tar@" + hash + ".ab" + std::string(30, '0') + "-5.gz");
 }
 
+TEST(KeysTest, ATrucksDirectoriesHaveItsLabelledKeys) {
+  const KeyLayout layout{{1}, /*is_owner=*/false};
+  const upload::VersionKey key{"truck 1", "a@b/clip.mp4"};
+  const std::string complete_key = layout.make_content_key(key, {});
+  const std::string partial_key = layout.make_partial_key({key}, 1, {});
+  EXPECT_TRUE(complete_key.starts_with(layout.make_truck_directory(key.truck, false)));
+  EXPECT_TRUE(partial_key.starts_with(layout.make_truck_directory(key.truck, true)));
+  EXPECT_FALSE(complete_key.starts_with(layout.make_truck_directory("truck", false)));
+  EXPECT_TRUE(has_content_label(complete_key) && has_content_label(partial_key));
+  EXPECT_FALSE(has_content_label("truck/thumbnail@2x.png"));
+  EXPECT_FALSE(has_content_label(complete_key + "/index.json"));
+}
+
 TEST(KeysTest, KeepsTheExtensionOfEveryNonAsciiName) {
   std::string stem;
   for (int letter_count = 1; letter_count < 200; ++letter_count) {

@@ -28,11 +28,8 @@ class ForgottenObjectDeletion final : public Operation<> {
 
   void start() {
     const KeyLayout& layout = context_.archive.get_layout();
-    const catalog::Version version{{root_.truck, "name"}};
-    for (const std::string& key :
-         {layout.make_content_key(version.key, {}), layout.make_partial_prefix(version)}) {
-      prefixes_.push_back(key.substr(0, key.rfind('/') + 1));
-    }
+    for (const bool is_partial : {false, true})
+      prefixes_.push_back(layout.make_truck_directory(root_.truck, is_partial));
     list_page();
   }
 
