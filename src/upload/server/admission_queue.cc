@@ -9,6 +9,9 @@ namespace {
 // While a pool has waited for a round, newcomers with large uploads get one of this many
 // admissions.
 constexpr std::uint32_t kOverdueNewcomerPeriod = 8;
+// A truck sends a small file with its Open, so a wait would only repeat the bytes. The links' limit
+// therefore applies only to a pool that has kept sending such files for this long.
+constexpr Duration kFirstSmallSliceDuration = 8s;
 // The links' limit preempts at most this fraction of the admitted pools in one interval.
 constexpr std::ptrdiff_t kExcessDivisor = 20;
 
@@ -37,8 +40,8 @@ void AdmissionQueue::set_demand(TimePoint now, Member& member, std::optional<Pri
   if (!priority && waiting_.empty()) return remove_member(member);
   set_linger_end_time(member, priority ? kNever : now + kLingerDuration);
   if (member.state_ == Member::State::kAbsent) {
-    const bool has_slot = is_small ? count_free_link_slots(is_small) > 0 : has_bulk_slot;
-    if (has_slot && get_sending_count() < get_pool_limit()) return admit_member(now, member);
+    if ((is_small || has_bulk_slot) && get_sending_count() < get_pool_limit())
+      return admit_member(now, member);
     enqueue_member(now, member);
     if (is_small || member.slice_end_time_ <= now - kRoundDuration)
       newcomers_.emplace(get_newcomer_rank(member), &member);
@@ -85,6 +88,8 @@ void AdmissionQueue::update_admitted_counts(const Member& member, int change) {
 
 void AdmissionQueue::admit_member(TimePoint now, Member& member) {
   end_bypass(member);
+  member.is_first_slice_ =
+      member.state_ == Member::State::kAbsent || newcomers_.contains(get_newcomer_rank(member));
   if (member.state_ == Member::State::kWaiting) {
     dequeue_member(member);
     member.handle_admission_change();
@@ -180,7 +185,8 @@ AdmissionQueue::Member* AdmissionQueue::select_next_member(TimePoint now) {
   if (waiting_.empty() || get_sending_count() >= get_pool_limit()) return nullptr;
   Member* oldest = waiting_.begin()->second;
   Member* newcomer = newcomers_.empty() ? nullptr : newcomers_.rbegin()->second;
-  if (newcomer != nullptr && count_free_link_slots(newcomer->is_small_) <= 0) newcomer = nullptr;
+  if (newcomer != nullptr && !newcomer->is_small_ && count_free_link_slots(false) <= 0)
+    newcomer = nullptr;
   if (count_free_link_slots(oldest->is_small_) <= 0) return newcomer;
   const bool is_overdue = oldest->queue_time_ <= now - kRoundDuration;
   const std::uint32_t period =
@@ -245,7 +251,9 @@ void AdmissionQueue::free_link_slots(TimePoint now, bool is_small, std::ptrdiff_
                                        now - entry->first.first >= kMinSliceDuration;
        ++entry) {
     Member* member = entry->second;
-    if (member->priority_ && member->is_small_ == is_small) members.push_back(member);
+    const bool is_exempt = is_small && member->is_first_slice_ &&
+                           now - member->slice_start_time_ < kFirstSmallSliceDuration;
+    if (member->priority_ && member->is_small_ == is_small && !is_exempt) members.push_back(member);
   }
   for (Member* member : members) preempt_member(now, *member);
 }

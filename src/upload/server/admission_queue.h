@@ -52,6 +52,7 @@ class AdmissionQueue {
     State state_ = State::kAbsent;
     bool is_small_ = false;        // It has only small uploads.
     bool has_bulk_slice_ = false;  // In this slice it may have large ones.
+    bool is_first_slice_ = false;  // It was admitted as a newcomer.
   };
 
   // The thread's CPU time never limits the admitted pools to fewer than `min_pool_count`.

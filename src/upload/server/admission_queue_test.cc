@@ -132,13 +132,14 @@ TEST_F(AdmissionQueueTest, APoolThatHasWaitedForARoundPrecedesNewcomersWithLarge
 TEST_F(AdmissionQueueTest, SmallPoolsPassThoseThatWaitForTheLinksUntilTheyOpenALargeFile) {
   queue_.set_link_limits({.bulk_count = 2, .small_count = 3});
   add_pools(4);
-  add_pools(4, 0, /*is_file_small=*/true);
-  EXPECT_EQ(count_pools(0), 5U);
-  ASSERT_TRUE(pools_[4].is_admitted());
+  add_pools(5, 0, /*is_file_small=*/true);
+  EXPECT_EQ(count_pools(0), 7U);
   queue_.set_demand(now_, pools_[4], 0, /*is_small=*/false);
-  queue_.process(now_);
   EXPECT_FALSE(pools_[4].is_admitted());
-  EXPECT_TRUE(pools_[7].is_admitted());
+  run_for(7s);
+  EXPECT_EQ(queue_.get_pool_counts().small_count, 4U);
+  run_for(2s);
+  EXPECT_EQ(queue_.get_pool_counts().small_count, 3U);
 }
 
 TEST_F(AdmissionQueueTest, TheLinksLimitsStarveNeitherKindOfPool) {

@@ -34,7 +34,9 @@ constexpr double kMaxPoolShare = 4 * kMebibyte;
 constexpr double kMinPoolLimit = 4;
 // Pools leave later than the limit falls, so it stays above this fraction of those that send.
 constexpr double kMinLimitFraction = 0.7;
-constexpr double kSmallPoolsPerBulkPool = 16;
+// What a small pool is assumed to take. The bulk pools share the rest.
+constexpr double kSmallPoolShare = 32 * kKibibyte;
+constexpr double kSmallPoolsPerBulkPool = kUsefulPoolShare / kSmallPoolShare;
 // See AdmissionQueue::kRoundDuration and kMinSliceDuration.
 constexpr double kSlicesPerRound = 5;
 
@@ -99,25 +101,31 @@ void PipelineLimit::adjust_pool_limit(double factor) {
     pool_limit_ = std::max(pool_limit_ * factor, kMinLimitFraction * load);
   pool_limit_ = std::min(std::max(pool_limit_, *total_size_ / kUsefulPoolShare), max_limit);
   // Smaller shares keep a round short, as far as they can.
-  pool_limit_ = std::max(pool_limit_, static_cast<double>(counts_.get_total()) / kSlicesPerRound);
+  const auto round_count = static_cast<double>(counts_.bulk_count + counts_.waiting_count);
+  if (is_saturated()) pool_limit_ = std::max(pool_limit_, round_count / kSlicesPerRound);
   pool_limit_ = std::max(std::min(pool_limit_, *total_size_ / kMinPoolShare), kMinPoolLimit);
 }
 
 std::optional<std::uint64_t> PipelineLimit::get_pool_share() const {
   if (!total_size_) return std::nullopt;
   const auto pool_count = static_cast<double>(std::max<std::size_t>(counts_.bulk_count, 1));
+  const double bulk_size =
+      *total_size_ - kSmallPoolShare * static_cast<double>(counts_.small_count);
   return static_cast<std::uint64_t>(
-      std::clamp<double>(*total_size_ / pool_count, kMinPoolShare, kGibibyte));
+      std::clamp<double>(bulk_size / pool_count, kMinPoolShare, kGibibyte));
 }
 
 LinkLimits PipelineLimit::get_link_limits() const {
   double small_count = pool_limit_ * kSmallPoolsPerBulkPool;
   if (total_size_) small_count = std::min(small_count, *total_size_ / kMinPoolShare);
-  const TimePoint now = interval_start_time_;
   return {.bulk_count = static_cast<std::size_t>(pool_limit_),
           .small_count = std::max(static_cast<std::size_t>(small_count), kMinPoolCount),
-          .is_saturated = now < saturation_end_time_ &&
-                          now - saturation_start_time_ > kSaturationDuration * 3 / 2};
+          .is_saturated = is_saturated()};
+}
+
+bool PipelineLimit::is_saturated() const {
+  return interval_start_time_ < saturation_end_time_ &&
+         interval_start_time_ - saturation_start_time_ > kSaturationDuration * 3 / 2;
 }
 
 }  // namespace haul::upload

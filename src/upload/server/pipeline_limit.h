@@ -51,6 +51,7 @@ class PipelineLimit {
   // In bulk pools.
   [[nodiscard]] double compute_sending_load() const;
   [[nodiscard]] double compute_min_total_size() const;
+  [[nodiscard]] bool is_saturated() const;
   void adjust_total_size(Duration elapsed, double factor);
   void adjust_pool_limit(double factor);
 
