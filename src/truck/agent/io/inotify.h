@@ -6,6 +6,7 @@
 #include <functional>
 #include <map>
 #include <mutex>
+#include <set>
 #include <string>
 #include <vector>
 
@@ -32,11 +33,17 @@ class DirectoryWatcher {
   // Readable while there are changes; negative if inotify is unavailable.
   [[nodiscard]] int get_descriptor() const { return inotify_.get(); }
   SpoolChanges read_changes();
+  // Whether a file has been renamed from `path` on a file system that may ignore case, where that
+  // path can still lead to it. True until forget_former_path().
+  bool is_former_path(const std::string& path);
+  void forget_former_path(const std::string& path);
 
  private:
   FileDescriptor inotify_{::inotify_init1(IN_NONBLOCK | IN_CLOEXEC)};
   std::mutex mutex_;
   std::map<int, std::string> directories_;
+  std::set<int> caseless_watches_;
+  std::set<std::string> former_paths_;
   bool has_warned_ = false;
 };
 

@@ -9,6 +9,7 @@
 #include <sys/statvfs.h>
 #include <sys/syscall.h>
 
+#include <algorithm>
 #include <cstdio>
 #include <fstream>
 
@@ -121,9 +122,14 @@ class PosixSpool final : public SpoolFileSystem {
   }
 
   Expected<FileStat> read_stat(const std::string& path) override {
-    return locate_path(path).and_then([&](const Location& location) {
+    const bool is_former_path = options_.watcher && options_.watcher->is_former_path(path);
+    Expected<FileStat> stat = locate_path(path).and_then([&](const Location& location) {
       return read_regular_stat(location.directory, location.base_name, path);
     });
+    if (!is_former_path) return stat;
+    if (stat) HAUL_TRY(check_exact_name(path));
+    options_.watcher->forget_former_path(path);
+    return stat;
   }
 
   Expected<std::shared_ptr<SpoolFile>> open_file(const std::string& path) override {
@@ -204,6 +210,15 @@ class PosixSpool final : public SpoolFileSystem {
   }
 
  private:
+  // Only a listing shows the case of a name.
+  Expected<> check_exact_name(const std::string& path) {
+    const auto entries = list_directory(get_directory(path));
+    HAUL_TRY(entries);
+    if (std::ranges::count(*entries, get_base_name(path), &DirectoryEntry::base_name) > 0)
+      return {};
+    return make_error(ErrorCause::kNotFound, "{:?} was renamed to another case", path);
+  }
+
   static Expected<FileStat> read_regular_stat(const FileDescriptor& descriptor,
                                               const std::string& base_name,
                                               const std::string& path) {
