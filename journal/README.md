@@ -114,6 +114,7 @@ One file per design decision or [bug](#bugs), with its options, measurements and
 - [Predicted ACKs, and what remains of the packet path](predicted-acks.md)
 - [The back end's cost per byte and per file](back-end-cost.md)
 - [Shared writes between peers](peer-write-coalescing.md)
+- [Fewer ACKs and receipts from a busy server](busy-server-acks.md)
 - [Export and repair yield to a backlog](yielding-to-a-backlog.md)
 - [The cost of replication: blocks, and what was built instead](replicated-blocks.md)
 - [Bulk ranges](bulk-ranges.md)

@@ -12,9 +12,9 @@ after 60 s. That allowance returns at half the rate, so backlogs cover at most a
 
 | Work | During a backlog |
 |---|---|
-| Exports, and evictions that would read the object | Wait, while a quarter of the disk is free |
+| Exports, and evictions that would read the object | Wait, while the store uses under half of the space that it can get |
 | Those of urgent files, of versions with chunks and of trucks at their quota; removals | Run |
-| Repair of a write that this server missed, while both other replicas answer | Waits |
+| Repair of a write that this server missed, while both other replicas answer | Waits, also if one of the three is saturated and has a backlog of its own; each for at most 60 s |
 | Other background repair: a disk that may be empty or restored, damage, a handoff, a silent replica | Runs with 2 MiB in flight, as on a saturated server |
 
 The cost: a file's object and its webhook event come up to 60 s later, and so does a third copy. A rebooted host cannot prove that its disk is no backup, so its repair only slows down.
@@ -23,7 +23,20 @@ The cost: a file's object and its webhook event come up to 60 s later, and so do
 
 - **A fixed threshold.** A fleet of slow trucks always has hundreds of busy sessions, so every export would wait.
 - **Pausing the queue.** The second and third replicas' `export_delay` would expire meanwhile, and all three would export at the end. A postponed record starts no such timer.
+- **A quarter of the disk free** as the measure of room. The first runs on separate machines had 25 GB free of 270 for 8 GB of files, and never yielded.
 - **Saturation as a condition.** It missed the full link in all seven runs on separate machines.
+
+## Repair without a fault
+
+With shared buckets, `backlog_tail.py` repaired 334 MB of 608. I had suspected the peers' 3 s TCP timeout, but no link was reset. The entry servers had skipped a slow third replica, as they must to bound
+their memory, and it then fetched the bytes through the link that was already full. Another replica's record also started repairs of bytes that were still on their way.
+
+| MB; one run each | Requested by the entry server | Started by a record | Urgent, for a stalled commit | Appends that a repair had overtaken |
+|---|---|---|---|---|
+| Before | 130 | 116 | 81 | 82 |
+| Third copies yield | 60 | 48 | 107 | 46 |
+
+Those are the bytes until the last truck had finished. The skipped bytes are still fetched, afterwards.
 
 ## The trickle
 

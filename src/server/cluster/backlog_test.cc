@@ -88,7 +88,7 @@ TEST_F(BacklogRepairTest, LossOfAnotherReplicaEndsTheWait) {
   cluster_.resume_server(0);
   run_backlog(10s);
   cluster_.cut_power(2);
-  run_backlog(3s);
+  run_backlog(4s);
   EXPECT_TRUE(is_repaired());
 }
 

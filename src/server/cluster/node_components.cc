@@ -11,8 +11,6 @@ namespace {
 constexpr Duration kPeriodicInterval = 250ms;
 // A longer time between two calls of process() is a pause, during which writes bypass the server.
 constexpr Duration kPauseThreshold = 3 * kPeriodicInterval;
-// Exports yield to a backlog only while this fraction of the disk is free.
-constexpr std::uint64_t kYieldingSpaceDivisor = 4;
 
 bool needs_same_map(const MessageBody& body) {
   return !std::holds_alternative<MapNotice>(body) && !std::holds_alternative<QueryRequest>(body) &&
@@ -384,8 +382,10 @@ void Node::Components::update_load() {
   context.backlog.add_sample(context.now, session_count / server_count);
   const storage::StorageStatistics statistics = context.store.get_statistics();
   context.links.set_load(statistics.active_upload_count, context.backlog.has_backlog());
-  is_export_yielding = context.backlog.has_backlog() &&
-                       statistics.free_bytes >= statistics.capacity_bytes / kYieldingSpaceDivisor;
+  // Until half of the space that the store can use is taken or reserved.
+  is_export_yielding =
+      context.backlog.has_backlog() &&
+      statistics.free_bytes >= statistics.stored_bytes + 2 * statistics.reserved_bytes;
 }
 
 bool Node::Components::may_lack_copies(TimePoint now) const {

@@ -69,6 +69,8 @@ void LoadController::finish_interval(std::uint64_t packet_count, std::size_t con
   is_busy_ =
       is_always_busy_ || count >= (is_high_load ? kHighLoadBusyPacketCount : kBusyPacketCount);
   ack_policy_ = is_busy_ ? kBusyAckPolicy : tcp::AckPolicy{};
+  // One fast truck also makes an endpoint busy, and has nobody to leave the packets to.
+  ack_policy_.is_strict = is_always_busy_ || (is_busy_ && is_high_load);
 
   const Duration backlog_delay = std::exchange(min_delay_, std::nullopt).value_or(0s);
   backlog_interval_count_ =

@@ -4,16 +4,25 @@
 #include <utility>
 
 namespace haul::tcp {
+namespace {
+
+constexpr int kDuplicateAckThreshold = 3;
+
+}  // namespace
 
 void Receiver::record_segment(TimePoint now, Range range, bool is_pushed, const AckPolicy& policy) {
   if (range.begin == next_offset_ && out_of_order_.empty()) {
     next_offset_ = range.end;
     advance();
     schedule_ack(now, policy);
-    if (is_pushed || quick_ack_count_ > 0) request_ack();
+    if (is_pushed || (quick_ack_count_ > 0 && !policy.is_strict)) request_ack();
     return;
   }
-  if (!withholds_duplicate_acks_ || range.begin <= next_offset_) request_ack();
+  if (policy.is_strict && !is_pushed && extends_reported_block(range)) {
+    schedule_ack(now, policy);
+  } else if (!withholds_duplicate_acks_ || range.begin <= next_offset_) {
+    request_ack();
+  }
   if (has_received(range)) {
     duplicate_ = range;
     return;
@@ -25,6 +34,13 @@ void Receiver::record_segment(TimePoint now, Range range, bool is_pushed, const 
       unreported_offsets_.push_back(range.begin);
     }
   }
+}
+
+// A peer with SACK knows of the loss once it has seen that many segments beyond the hole.
+bool Receiver::extends_reported_block(Range range) const {
+  if (out_of_order_.empty() || hole_offset_ != 0) return false;
+  const Range block = out_of_order_.get_ranges().back();
+  return range.begin == block.end && block.size() >= kDuplicateAckThreshold * range.size();
 }
 
 void Receiver::record_deferred_segment(TimePoint now, Range range, TimePoint deadline) {
@@ -111,7 +127,6 @@ void Receiver::discard_sack_blocks() {
 // 3.2), so a small hole gets them however few segments follow it. For the rest of a large hole, its
 // retransmission timeout is faster.
 void Receiver::schedule_duplicate_acks() {
-  constexpr int kDuplicateAckThreshold = 3;
   constexpr std::uint64_t kMaxSmallHoleSize = 32'768;
   const std::uint64_t prior_offset =
       std::exchange(hole_offset_, out_of_order_.empty() ? 0 : next_offset_);

@@ -19,6 +19,9 @@ struct AckPolicy {
   // If set, the last segment that is expected within `delay` draws the ACK, which saves the timer.
   // Slower segments are acknowledged in pairs, up to this spacing.
   std::optional<Duration> max_pair_spacing;
+  // The policy also covers a subflow's first segments, and those that only extend its last SACK
+  // block. The peer sets PSH where it needs an ACK.
+  bool is_strict = false;
 };
 
 // Offsets are relative to the peer's SYN, so the first byte is at 1.
@@ -59,6 +62,7 @@ class Receiver {
   void handle_ack_sent();
 
  private:
+  [[nodiscard]] bool extends_reported_block(Range range) const;
   void advance();
   void schedule_ack(TimePoint now, const AckPolicy& policy);
 

@@ -52,6 +52,24 @@ TEST(ReceiverTest, WithoutSackTheRestOfALargeHoleGetsNoDuplicateAck) {
   EXPECT_EQ(count_acks_without_sack(receiver, {1001, 90'001}), 1);
 }
 
+TEST(ReceiverTest, StrictPolicyAcknowledgesOnlyNewsAtOnce) {
+  Receiver receiver;
+  const auto is_acked_at_once = [&](std::uint64_t begin, bool is_pushed = false) {
+    receiver.record_segment({}, {begin, begin + 10}, is_pushed,
+                            {.segment_count = 32, .delay = 25ms, .is_strict = true});
+    EXPECT_LE(receiver.get_ack_deadline(), TimePoint{25ms});
+    if (receiver.get_ack_deadline() > TimePoint{}) return false;
+    send_ack(receiver);
+    return true;
+  };
+  EXPECT_FALSE(is_acked_at_once(1));
+  for (const std::uint64_t begin : {21, 31, 41}) EXPECT_TRUE(is_acked_at_once(begin)) << begin;
+  for (const std::uint64_t begin : {51, 61}) EXPECT_FALSE(is_acked_at_once(begin)) << begin;
+  EXPECT_TRUE(is_acked_at_once(71, /*is_pushed=*/true));
+  EXPECT_TRUE(is_acked_at_once(91));  // A second hole.
+  EXPECT_TRUE(is_acked_at_once(11));  // The first one's retransmission.
+}
+
 TEST(ReceiverTest, ReportsADuplicateOnce) {
   Receiver receiver;
   receiver.record_segment({}, {1, 11}, false, {});

@@ -20,9 +20,11 @@ class ReceiptBuilder {
     std::erase_if(windows_, [handle](const Window& window) { return window.handle == handle; });
   }
 
-  // Behind a proxy the sender's slow start runs on receipts, so the first ones are frequent.
-  [[nodiscard]] bool is_due() const {
-    return processed_bytes_ - reported_bytes_ > std::min(reported_bytes_ / 8, kMaxUnreportedBytes);
+  // Behind a proxy the sender's slow start runs on receipts, so the first ones are frequent. Its
+  // window is several times the receipted bytes, so a busy server reports only each doubling.
+  [[nodiscard]] bool is_due(bool is_busy = false) const {
+    return processed_bytes_ - reported_bytes_ >
+           std::min(reported_bytes_ / (is_busy ? 1 : 8), kMaxUnreportedBytes);
   }
   // Returns nullopt if there is nothing new.
   std::optional<Receipt> take_receipt() {

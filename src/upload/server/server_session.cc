@@ -393,7 +393,7 @@ void ServerSession::handle_output(TimePoint now, const SessionOutput& output) {
   }
   // The first receipt of a striped pool does not wait for a timer of the longer interval.
   is_progress_due_ |=
-      output.is_receipt_urgent || receipts_.is_due() ||
+      output.is_receipt_urgent || receipts_.is_due(shard_.is_busy()) ||
       (awaits_receipt_ && output.processed_bytes > 0) ||
       (output.is_striped && !is_bulk_ && progress_interval_ >= kMultipathProgressInterval);
   is_striped_ = output.is_striped;

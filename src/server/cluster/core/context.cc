@@ -6,6 +6,7 @@ namespace haul::cluster {
 namespace {
 
 constexpr Duration kSilenceThreshold = 400ms;
+constexpr Duration kLostCopySilence = 2s;  // Longer than that of a saturated link.
 
 }  // namespace
 
@@ -78,6 +79,19 @@ bool Context::has_send_window(ServerId server, Channel channel) const {
 bool Context::is_silent(ServerId server) const {
   const PeerLink* link = links.find_link(server);
   return link != nullptr && link->get_silence(now) >= kSilenceThreshold;
+}
+
+bool Context::should_defer_third_copy(const std::string& truck) const {
+  const ReplicaSet& replicas = placement->get_replicas(truck);
+  bool has_waiting_trucks = backlog.has_backlog();
+  for (const ServerId server : replicas.servers) {
+    const PeerLink* link = links.find_link(server);
+    if (!shares_map(server) || (link != nullptr && link->get_silence(now) >= kLostCopySilence))
+      return false;
+    const ServerHealth& health = (server == self ? condition : link->get_condition()).health;
+    has_waiting_trucks |= health.backlog_session_count > 0 && health.is_saturated();
+  }
+  return has_waiting_trucks && !replicas.is_moving();
 }
 
 bool Context::shares_map(ServerId server) const {

@@ -78,6 +78,8 @@ class Context {
   [[nodiscard]] bool has_send_window(ServerId server, Channel channel) const;
   // It has acknowledged nothing for so long that operations stop waiting for it where they can.
   [[nodiscard]] bool is_silent(ServerId server) const;
+  // Trucks wait for the capacity that a third copy of a file of `truck` would take.
+  [[nodiscard]] bool should_defer_third_copy(const std::string& truck) const;
   // As of its latest frame.
   [[nodiscard]] bool shares_map(ServerId server) const;
   // The one that acknowledgements name.

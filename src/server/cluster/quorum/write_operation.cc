@@ -447,7 +447,8 @@ void WriteOperation::report_commit() {
   window.release_chunks(std::max(committed_offset_, quorum_.get_released_size()));
   report_releases();
   for (WriteFollower& follower : followers_) {
-    if (follower.is_behind(window) && committed_offset_ >= window.get_start()) {
+    if (follower.is_behind(window) && committed_offset_ >= window.get_start() &&
+        !context_.should_defer_third_copy(stream_.opening.key.truck)) {
       follower.request_repair(context_.now, window.get_start(), /*is_urgent=*/false);
     }
   }

@@ -29,7 +29,8 @@ bool differs_only_in_manifest(storage::UploadRecord left, const storage::UploadR
 
 void RepairQueue::request_repair(const VersionKey& key, Priority priority, std::uint64_t size,
                                  Callback<> callback) {
-  if (repairs_.size() >= kMaxPendingCount && priority == Priority::kDelayed) {
+  const bool is_optional = priority == Priority::kDelayed || priority == Priority::kThirdCopy;
+  if (repairs_.size() >= kMaxPendingCount && is_optional) {
     has_overflowed_ = true;
     if (callback) callback(make_error(ErrorCause::kOverloaded, "the repair queue is full"));
     return;
@@ -39,13 +40,18 @@ void RepairQueue::request_repair(const VersionKey& key, Priority priority, std::
   repair.has_new_request |= size > repair.size;
   repair.size = std::max(repair.size, size);
   repair.is_from_audit |= priority == Priority::kAudit;
+  if (priority == Priority::kThirdCopy && is_new) {
+    repair.yield_end_time = context_.now + BacklogDetector::kMaxDuration;
+  } else if (priority == Priority::kUrgent || priority == Priority::kDelayed) {
+    repair.yield_end_time = {};
+  }
   if (callback) repair.callbacks.push_back(std::move(callback));
   const bool is_urgent = priority == Priority::kUrgent;
   if (!is_new && !is_urgent) return;
   if (!repair.is_running) queues_[repair.is_urgent].waiting.erase(position);
   repair.is_urgent = is_urgent;
   if (repair.is_running) return;
-  const bool is_delayed = priority == Priority::kDelayed && size == 0;
+  const bool is_delayed = is_optional && size == 0;
   schedule_repair(position, context_.now + (is_delayed ? kRepairDelay : 0s));
 }
 
@@ -53,18 +59,18 @@ void RepairQueue::handle_record(const storage::UploadRecord& record) {
   const auto position = repairs_.find(record.key);
   const auto concluded = concluded_records_.extract(record.key);
   if (copies_.needs_repair(record)) {
-    const bool is_missed_write = !context_.config.may_be_restored && !record.copy.is_damaged() &&
-                                 !record.copy.is_mismatched() && record.state.exports.empty() &&
-                                 record.state.chunk_sets.empty();
+    // A replica that has lost its copy does not yield, so the others need not know of the loss.
+    const bool has_lost_copy = record.copy.is_damaged() || record.copy.is_mismatched() ||
+                               !record.state.exports.empty() || !record.state.chunk_sets.empty();
     if (position != repairs_.end()) {
       position->second.has_new_request = true;
-      position->second.is_missed_write &= is_missed_write;
+      if (has_lost_copy) position->second.yield_end_time = {};
     } else if (concluded && differs_only_in_manifest(concluded.mapped(), record)) {
       concluded_records_.emplace(record.key, record);
     } else {
-      request_repair(record.key, Priority::kDelayed);
-      if (const auto added = repairs_.find(record.key); added != repairs_.end())
-        added->second.is_missed_write = is_missed_write;
+      const bool is_third_copy = !has_lost_copy && !(context_.config.may_be_restored &&
+                                                     copies_.may_have_lost_bytes(record));
+      request_repair(record.key, is_third_copy ? Priority::kThirdCopy : Priority::kDelayed);
     }
     return;
   }
@@ -82,25 +88,16 @@ void RepairQueue::start_due_repairs() {
     WaitQueue& queue = queues_[is_urgent];
     while (get_start_time(is_urgent) <= context_.now) {
       const Position repair = queue.waiting.extract(queue.waiting.begin()).value();
-      if (!is_urgent && repair->second.size == 0 &&
-          (is_being_written_(repair->first) || should_yield(repair->first, repair->second))) {
+      const auto& [key, state] = *repair;
+      if (!is_urgent &&
+          ((state.size == 0 && is_being_written_(key)) ||
+           (context_.now < state.yield_end_time && context_.should_defer_third_copy(key.truck)))) {
         schedule_repair(repair, context_.now + kRepairDelay);
       } else {
         run_step(repair);
       }
     }
   }
-}
-
-// A replica that has lost its copy does not yield, so it need not be known here.
-bool RepairQueue::should_yield(const VersionKey& key, const Repair& repair) const {
-  if (!context_.backlog.has_backlog() || !repair.is_missed_write || !repair.callbacks.empty())
-    return false;
-  const ReplicaSet& replicas = context_.placement->get_replicas(key.truck);
-  return std::ranges::all_of(replicas.servers, [&](ServerId server) {
-    return !replicas.is_gaining(server) && context_.shares_map(server) &&
-           !context_.is_silent(server);
-  });
 }
 
 TimePoint RepairQueue::get_start_time(bool is_urgent) const {

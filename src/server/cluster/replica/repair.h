@@ -12,9 +12,10 @@ namespace haul::cluster {
 class RepairQueue {
  public:
   enum class Priority : std::uint8_t {
-    kUrgent,   // A client waits: no delay and no rate limit.
-    kAudit,    // Found by the audit, which waits for it.
-    kDelayed,  // Without a size, appends that are still in flight may make it unnecessary.
+    kUrgent,     // A client waits: no delay and no rate limit.
+    kAudit,      // Found by the audit, which waits for it.
+    kDelayed,    // Without a size, appends that are still in flight may make it unnecessary.
+    kThirdCopy,  // The other two replicas have committed these bytes, and nobody waits.
   };
 
   // `is_being_written` tells whether an entry server is sending this replica a version's bytes.
@@ -49,7 +50,6 @@ class RepairQueue {
     std::uint64_t size = 0;
     bool is_urgent = false;
     bool is_from_audit = false;
-    bool is_missed_write = false;  // This disk has lost no byte of it.
     bool is_running = false;
     bool has_new_request = false;  // Since the running step began.
     bool is_counted = false;       // As unrepairable.
@@ -59,6 +59,7 @@ class RepairQueue {
     std::uint32_t read_error_count = 0;  // Consecutive steps that failed with kIo.
     std::string failure;                 // Of the last attempt, once several have failed.
     TimePoint due_time;
+    TimePoint yield_end_time;  // Until then it may yield to uploads, since two copies exist.
     std::shared_ptr<RepairAttempt> attempt;
     std::vector<Callback<>> callbacks;
   };
@@ -78,8 +79,6 @@ class RepairQueue {
   };
 
   [[nodiscard]] TimePoint get_start_time(bool is_urgent) const;
-  // A backlog of the trucks goes first if the other two replicas have the bytes.
-  [[nodiscard]] bool should_yield(const VersionKey& key, const Repair& repair) const;
   void schedule_repair(Position repair, TimePoint due_time);
   [[nodiscard]] static RepairAttempt::SourcePolicy select_source_policy(const Repair& repair);
   void run_step(Position repair);

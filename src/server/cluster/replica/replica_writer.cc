@@ -311,6 +311,7 @@ void ReplicaWriter::apply_request(WriteRequest& request) {
   if (request.repair_size > 0) {
     repair_size_ = request.repair_size;
     is_repair_urgent_ = request.is_repair_urgent;
+    is_repair_awaited_ = !request.is_last;
     status_.is_repairing = true;
   }
   if (request.seal && !seal_) seal_ = request.seal;
@@ -517,8 +518,8 @@ void ReplicaWriter::start_repair() {
     self->mark_changed();
   };
   if (object_check_ == Step::kSucceeded) return report_result({});
-  const auto priority =
-      is_repair_urgent_ ? RepairQueue::Priority::kUrgent : RepairQueue::Priority::kDelayed;
+  using enum RepairQueue::Priority;
+  const auto priority = is_repair_urgent_ ? kUrgent : (is_repair_awaited_ ? kDelayed : kThirdCopy);
   context_.store.merge_state(
       get_key(), attempt_state_,
       bind_callback([this, size, priority, report_result](const Expected<UploadRecord>& record) {

@@ -120,6 +120,7 @@ class ReplicaWriter : public std::enable_shared_from_this<ReplicaWriter> {
   Step object_check_ = Step::kIdle;  // After a success, the object stands in for the bytes.
   std::uint64_t repair_size_ = 0;    // Requested, and not yet passed to the queue.
   bool is_repair_urgent_ = false;
+  bool is_repair_awaited_ = false;  // The entry server keeps the later bytes meanwhile.
 };
 
 }  // namespace haul::cluster
