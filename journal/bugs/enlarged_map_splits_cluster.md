@@ -8,8 +8,8 @@
 
 **Rejected.** A majority alone fails when four servers are appended to three.
 
-**Not covered.** If the new servers are the majority and reach no old one, they cannot be told from a new cluster that starts without some members.
+**Not covered.** If the new servers are most of the members and of the voters, and reach no old one, they cannot be told from a new cluster that starts without some members.
 
 **Cost.** A new cluster that starts without a member takes 3 s longer, and needs a majority.
 
-**Test.** `StaticMapTest.AppendedServersFormNoSecondCluster`.
+**Test.** `StaticMapTest.AppendedServersFormNoSecondCluster`. `AppendedMajorityThatReachesNoOldServerDeniesNoFile` is an expected failure.

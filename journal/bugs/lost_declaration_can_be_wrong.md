@@ -20,3 +20,5 @@ An independent review found this argument sound.
 - While another replica has an empty or old disk. That is exactly when the cluster waits, and so the reason for the command.
 - Answering "unavailable" for every unknown name of those partitions afterwards. Nothing records which names the server had, so `list` would never work again.
 - Answering so only until the operator confirms, as after a deleted data directory. There the confirmation is the operator's first statement. Here it would repeat `--lost`, on the same knowledge.
+
+**Test.** `test_wrong_declaration_of_a_loss_gives_no_wrong_answer`, an expected failure.

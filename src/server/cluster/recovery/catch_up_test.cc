@@ -1,4 +1,5 @@
 // Restarts with an intact, an empty, an old and a damaged disk.
+#include <gtest/gtest-spi.h>
 #include <gtest/gtest.h>
 
 #include "server/cluster/testing/test_cluster.h"
@@ -96,29 +97,46 @@ TEST_F(CatchUpTest, RefilledHostRestartsWithTheMarkerOfAnotherInstallation) {
   }
 }
 
+// Gives the spares a map that has them as members. Returns a saved file that it assigns to them.
+TestFile append_spares(TestCluster& cluster, std::size_t new_count) {
+  ClusterMap map = cluster.get_map();
+  ++map.version;
+  map.cluster_id = cluster.get_node(0).get_cluster_id();
+  for (std::size_t index = 3; index < 3 + new_count; ++index) {
+    cluster.cut_power(index);
+    map.servers.push_back(cluster.make_entry(index));
+  }
+  cluster.publish_map(map, {0, 1, 2});
+  TestFile file;
+  for (int number = 0; std::ranges::min(cluster.get_replicas(file.key.truck)) < 3 || number == 0;
+       ++number) {
+    file = make_test_file("file", 1000, 1, fmt::format("truck-{}", number));
+  }
+  EXPECT_TRUE(cluster.upload_file(0, file).is_completed);
+  return file;
+}
+
 TEST(StaticMapTest, AppendedServersFormNoSecondCluster) {
   for (const std::size_t new_count : {3, 4}) {
     TestCluster cluster({.spare_count = new_count, .partition_count = 256});
-    ClusterMap map = cluster.get_map();
-    ++map.version;
-    map.cluster_id = cluster.get_node(0).get_cluster_id();
-    for (std::size_t index = 3; index < 3 + new_count; ++index) {
-      cluster.cut_power(index);
-      map.servers.push_back(cluster.make_entry(index));
-    }
-    cluster.publish_map(map, {0, 1, 2});
-    TestFile file;
-    for (int number = 0; std::ranges::min(cluster.get_replicas(file.key.truck)) < 3 || number == 0;
-         ++number) {
-      file = make_test_file("file", 1000, 1, fmt::format("truck-{}", number));
-    }
-    ASSERT_TRUE(cluster.upload_file(0, file).is_completed);
+    const TestFile file = append_spares(cluster, new_count);
     for (std::size_t index = 3; index < 3 + new_count; ++index) cluster.wipe_server(index);
     cluster.run_for(10s);
     EXPECT_TRUE(has_error(cluster.read_file(3, file), ErrorCause::kUnavailable));
     EXPECT_FALSE(cluster.upload_file(3, file).is_completed);
     EXPECT_TRUE(is_content(cluster.read_file(0, file), file));
   }
+}
+
+// An expected failure: journal/bugs/enlarged_map_splits_cluster.md.
+TEST(StaticMapTest, AppendedMajorityThatReachesNoOldServerDeniesNoFile) {
+  TestCluster cluster({.spare_count = 6, .partition_count = 256});
+  const TestFile file = append_spares(cluster, 6);
+  cluster.isolate_servers({0, 1, 2});
+  for (std::size_t index = 3; index < 9; ++index) cluster.wipe_server(index);
+  cluster.run_for(10s);
+  const bool is_absent = has_error(cluster.read_file(3, file), ErrorCause::kNotFound);
+  EXPECT_NONFATAL_FAILURE(EXPECT_FALSE(is_absent), "is_absent");
 }
 
 TEST_F(CatchUpTest, AcknowledgementOfAWipedIncarnationDoesNotCount) {
