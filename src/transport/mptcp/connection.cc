@@ -15,6 +15,7 @@ namespace {
 // A listener sends little, so it uses the algorithm with the smallest state.
 constexpr std::string_view kListenerAlgorithm = "lia";
 constexpr Duration kIdleAge = 2s;
+constexpr Duration kIdleRetryInterval = 1s;
 constexpr Duration kReleaseLinger = 5s;
 constexpr Duration kCloseLinger = 1s;
 
@@ -256,11 +257,26 @@ void Connection::handle_segment(TimePoint now, Subflow* subflow, const Route& ro
     if (!segment.payload.empty()) last_payload_time_ = now;
     // The next hop of a listener's replies can change, as when a router fails over.
     if (!is_opener()) subflow->identity.route = route;
+    if (is_opener()) record_peer_load(now, segment);
   }
   if (subflow->options_missing_time != kNever) request_turn();
   if (is_turn_requested_) return;
   const TimePoint ack_deadline = subflow->flow.get_receiver().get_ack_deadline();
   ack_deadline <= now ? request_ack_turn() : context_.timers.arm(*this, now, ack_deadline);
+}
+
+void Connection::record_peer_load(TimePoint now, const wire::Segment& segment) {
+  path_manager_->get_backoff().record_mark(now, segment.urgent_pointer);
+}
+
+TimePoint Connection::update_retry_interval(TimePoint now) {
+  const Duration interval = is_opener() ? path_manager_->get_backoff().get_interval(now)
+                                        : context_.overload.get_interval();
+  // The key is random, so connections that were told together do not retry together.
+  const int jitter_percent = 75 + static_cast<int>(protocol_.local_key.token % 50);
+  protocol_.retry_interval =
+      std::max(interval, protocol_.is_idle ? kIdleRetryInterval : 0s) * jitter_percent / 100;
+  return interval > 0s && is_opener() ? path_manager_->get_backoff().get_end_time() : kNever;
 }
 
 // True for nearly every segment on a server, where a full turn would touch all subflows and miss
@@ -292,6 +308,7 @@ void Connection::run_turn(TimePoint now, PacketSink& sink) {
 }
 
 void Connection::run_full_turn(TimePoint now, Transmitter& transmitter) {
+  const TimePoint backoff_end_time = update_retry_interval(now);
   expire_timers(now);
   TimePoint deadline = is_opener() && is_open() ? path_manager_->manage_paths(now) : kNever;
   advance_close(now);
@@ -305,7 +322,7 @@ void Connection::run_full_turn(TimePoint now, Transmitter& transmitter) {
   const SubflowSelection usable = select_usable_subflows(protocol_.subflows, is_opener());
   const TimePoint transmit_deadline = transmitter.transmit_all(usable, is_established);
   if (transmit_deadline == TimePoint::min()) request_turn();
-  deadline = std::min({deadline, transmit_deadline, linger_deadline_,
+  deadline = std::min({deadline, transmit_deadline, linger_deadline_, backoff_end_time,
                        is_established ? get_idle_deadline() : kNever});
   full_turn_deadline_ = is_turn_requested_ ? now : deadline;
 
@@ -419,7 +436,10 @@ StreamStatus Connection::get_offsets() const {
 
 StreamStatus Connection::get_status() const {
   StreamStatus status = get_offsets();
-  if (is_opener()) status.paths = path_manager_->get_path_statuses();
+  if (is_opener()) {
+    status.overload_end_time = path_manager_->get_backoff().get_end_time();
+    status.paths = path_manager_->get_path_statuses();
+  }
   for (const auto& subflow : protocol_.subflows) {
     if (subflow->state != SubflowState::kOpen) continue;
     ++status.subflow_count;

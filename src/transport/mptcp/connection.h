@@ -66,9 +66,12 @@ class Connection final : public Stream, public TimerWheel::Timer {
                         std::optional<std::uint16_t> port);
   void fail(StreamFailure failure);
   void raise_event();
+  // For an opener, with each valid segment.
+  void record_peer_load(TimePoint now, const wire::Segment& segment);
 
   [[nodiscard]] std::uint64_t get_serial() const { return serial_; }
   [[nodiscard]] const StreamConfig& get_config() const { return protocol_.config; }
+  [[nodiscard]] Duration get_retry_interval() const { return protocol_.retry_interval; }
   [[nodiscard]] const Key& get_local_key() const { return protocol_.local_key; }
   [[nodiscard]] const Key& get_remote_key() const { return protocol_.remote_key; }
   [[nodiscard]] PathManager& get_path_manager() { return *path_manager_; }  // Of an opener.
@@ -146,6 +149,8 @@ class Connection final : public Stream, public TimerWheel::Timer {
 
   void run_full_turn(TimePoint now, Transmitter& transmitter);
   [[nodiscard]] TimePoint get_idle_deadline() const;
+  // Returns the time at which the interval falls.
+  TimePoint update_retry_interval(TimePoint now);
   void expire_timers(TimePoint now);
   void advance_close(TimePoint now);
   void close_finished_subflows(Transmitter& transmitter);

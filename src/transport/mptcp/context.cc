@@ -50,7 +50,8 @@ void Context::enqueue_control_segment(const Route& route, const wire::Segment& s
   if (control_queue.size() < kMaxControlSegmentCount) control_queue.push_back({route, segment});
 }
 
-void Context::send_segment(PacketSink& sink, const Route& route, const wire::Segment& segment) {
+void Context::send_segment(PacketSink& sink, const Route& route, wire::Segment& segment) {
+  if (overload.get_mark() != 0) segment.urgent_pointer = overload.get_mark();
   const std::size_t header_size = wire::get_header_size(segment);
   const MutableBytes packet = sink.reserve_packet(route, header_size + segment.payload.size());
   std::copy(segment.payload.begin(), segment.payload.end(), packet.data() + header_size);

@@ -13,6 +13,7 @@
 #include "transport/mptcp/config.h"
 #include "transport/mptcp/counters.h"
 #include "transport/mptcp/load_controller.h"
+#include "transport/mptcp/overload_backoff.h"
 #include "transport/mptcp/receive_buffer.h"
 #include "transport/mptcp/timer_wheel.h"
 #include "transport/wire/segment.h"
@@ -104,13 +105,14 @@ struct Context {
   Connection& add_connection(std::unique_ptr<Connection> connection);
   // For segments that no subflow retransmits: SYNs, SYN/ACKs and RSTs.
   void enqueue_control_segment(const Route& route, const wire::Segment& segment);
-  void send_segment(PacketSink& sink, const Route& route, const wire::Segment& segment);
+  void send_segment(PacketSink& sink, const Route& route, wire::Segment& segment);
 
   EndpointConfig config;
   RandomSource& random;
   Counters counters;
   MemoryBudget memory;
   LoadController load{config.is_always_busy};
+  OverloadMarker overload;
   std::vector<NetworkInterface> interfaces;
   absl::flat_hash_map<InterfaceId, std::size_t> interface_indexes;
   absl::flat_hash_map<InterfaceId, std::vector<IpPrefix>> nat64_prefixes;

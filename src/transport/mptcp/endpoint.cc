@@ -16,6 +16,8 @@ constexpr std::size_t kMaxReceiveBufferSize = kGibibyte - 64 * kKibibyte;
 constexpr std::size_t kMinReceiveBufferSize = 32 * kKibibyte;
 
 constexpr std::size_t kMaxCachedFlowCount = 64;  // Fewer need no prefetch.
+constexpr Duration kResetInterval = 1s;
+constexpr std::uint64_t kMaxResetCount = 2;  // Per flow and interval. One may be lost.
 
 void clamp_buffer_size(StreamConfig& config) {
   config.receive_buffer_size =
@@ -36,9 +38,19 @@ class Endpoint::Implementation {
     }
     ++context.counters[Counter::kPacketsWithoutFlow];
     // Any other flow may belong to another program, or to a device that this host forwards for.
-    if (!segment.has_flag(wire::kRst) && context.opened_flows.contains(flow)) {
+    if (!segment.has_flag(wire::kRst) && context.opened_flows.contains(flow) &&
+        acquire_reset(now, flow)) {
       context.enqueue_control_segment(route, tcp::make_reset_reply(segment));
     }
+  }
+
+  // Behind a deep queue, the peer answers many packets of a closed flow before it gets the RST.
+  bool acquire_reset(TimePoint now, const FlowKey& flow) {
+    if (now >= reset_interval_end) {
+      reset_counts.clear();
+      reset_interval_end = now + kResetInterval;
+    }
+    return ++reset_counts[flow] <= kMaxResetCount;
   }
 
   void handle_other_packet(TimePoint now, const Route& route, Bytes packet) {
@@ -69,6 +81,8 @@ class Endpoint::Implementation {
     context.load.finish_interval(context.counters[Counter::kPacketsReceived],
                                  context.connections.size());
     context.memory.max_window_size = context.load.get_max_window_size();
+    context.overload.update_interval(now, context.load.get_backlog_delay(),
+                                     context.load.get_common_queue_delay());
     load_interval_end = now + LoadController::kInterval;
     if (std::exchange(context.memory.is_exhausted, false)) free_receive_memory();
   }
@@ -110,6 +124,8 @@ class Endpoint::Implementation {
   Context context;
   std::unique_ptr<Listener> listener;
   TimePoint load_interval_end;
+  absl::flat_hash_map<FlowKey, std::uint64_t> reset_counts;  // In the current interval.
+  TimePoint reset_interval_end;
   std::optional<Duration> min_input_delay;
   // Reused between calls.
   wire::Segment segment;
@@ -277,7 +293,7 @@ void Endpoint::transmit(TimePoint now, PacketSink& sink) {
     if (connection->can_be_destroyed()) self.destroy_connection(*connection);
   }
   self.batch.clear();
-  for (const ControlSegment& control : context.control_queue)
+  for (ControlSegment& control : context.control_queue)
     context.send_segment(sink, control.route, control.segment);
   context.control_queue.clear();
 }

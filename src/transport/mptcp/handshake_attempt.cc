@@ -30,7 +30,8 @@ TimePoint HandshakeAttempt::send_due_syns(TimePoint now, const Path& path, Durat
   const auto get_next_send_time = [&] {
     const Duration backoff = kFirstSynInterval * (1 << std::min((send_count_ - 1) / 4, 10));
     const Duration interval =
-        std::max(std::min(backoff, max_interval), connection_.get_config().min_syn_interval);
+        std::max({std::min(backoff, max_interval), connection_.get_config().min_syn_interval,
+                  2 * connection_.get_retry_interval()});
     return last_send_time_ + from_seconds(to_seconds(interval) * jitter_);
   };
   if (send_count_ > 0 && now < get_next_send_time()) return get_next_send_time();
@@ -103,6 +104,7 @@ std::optional<HandshakeAnswer> HandshakeAttempt::handle_reply(TimePoint now, con
     return syns_.empty() ? std::optional(HandshakeAnswer{.is_refusal = true}) : std::nullopt;
   }
   if (!segment.has_flag(wire::kSyn)) return std::nullopt;
+  connection_.record_peer_load(now, segment);
   const Duration rtt = tcp::measure_handshake_rtt(now, first_send_time_, syn->offer, segment);
   return HandshakeAnswer{.parameters = {syn->offer, tcp::read_peer_offer(segment), rtt},
                          .identity = identity_,

@@ -66,7 +66,10 @@ TimePoint Joiner::get_start_time(const Path& path) const {
     if (!path.carries(*subflow)) continue;
     // One that answers without options is about to be reset, which delays the next join.
     if (!subflow->liveness.is_silent() || subflow->options_missing_time != kNever) return kNever;
-    start_time = subflow->liveness.get_silence_start_time() + kReplacementDelay;
+    // A new subflow would wait in the same queue.
+    start_time = std::max(subflow->liveness.get_silence_start_time() + kReplacementDelay +
+                              2 * connection_.get_retry_interval(),
+                          subflow->get_sender().get_late_answer_deadline());
   }
   return std::max(start_time, paths_.get_retry_time(path));
 }

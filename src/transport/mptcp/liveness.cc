@@ -19,7 +19,7 @@ void Liveness::record_answer(TimePoint now) {
 }
 
 void Liveness::record_probe(TimePoint now) {
-  last_probe_time_ = now;
+  last_probe_time_ = last_sent_probe_time_ = now;
   is_probe_requested_ = false;
 }
 
@@ -36,15 +36,29 @@ TimePoint Liveness::get_silence_deadline(tcp::Sender& sender) const {
   const Duration rtt = sender.get_rtt().get_smoothed();
   const Duration answer_delay =
       rtt + std::max(rtt / 4, 4 * sender.get_rtt().get_variation()) + kDelayedAckAllowance;
-  return std::max(send_time + std::min(answer_delay, kMaxAnswerDelay),
-                  std::max(last_answer_time_, sender.get_assumed_ack_time()) +
-                      std::clamp<Duration>(rtt, 100ms, 400ms));
+  return std::max(
+      send_time + std::max(std::min(answer_delay, kMaxAnswerDelay), sender.get_min_timeout()),
+      std::max(last_answer_time_, sender.get_assumed_ack_time()) +
+          std::clamp<Duration>(rtt, 100ms, 400ms));
 }
 
+// A probe behind a deep queue would only lengthen it.
 TimePoint Liveness::get_probe_deadline(const tcp::Sender& sender, bool is_opener,
                                        Duration first_keepalive_interval,
                                        Duration keepalive_interval,
                                        TimePoint peer_answer_time) const {
+  return std::max({get_prompt_probe_deadline(sender, is_opener, first_keepalive_interval,
+                                             keepalive_interval, peer_answer_time),
+                   last_sent_probe_time_ + sender.get_min_timeout(),
+                   sender.get_min_timeout_deadline(),
+                   std::min(last_sent_probe_time_ + sender.get_late_rtt() / 2,
+                            sender.get_late_answer_deadline())});
+}
+
+TimePoint Liveness::get_prompt_probe_deadline(const tcp::Sender& sender, bool is_opener,
+                                              Duration first_keepalive_interval,
+                                              Duration keepalive_interval,
+                                              TimePoint peer_answer_time) const {
   // The interval is the delay in noticing a path's return, as a fraction of the outage. While no
   // subflow is answered, the server may be overloaded, and frequent probes would keep it so.
   const int outage_divisor = peer_answer_time > last_probe_time_ ? 32 : 2;

@@ -38,10 +38,17 @@ class Liveness {
                                              TimePoint peer_answer_time) const;
 
  private:
+  // The same for a peer that answers promptly.
+  [[nodiscard]] TimePoint get_prompt_probe_deadline(const tcp::Sender& sender, bool is_opener,
+                                                    Duration first_keepalive_interval,
+                                                    Duration keepalive_interval,
+                                                    TimePoint peer_answer_time) const;
+
   TimePoint last_receive_time_;
   TimePoint last_answer_time_;
   TimePoint last_data_time_;
   TimePoint last_probe_time_ = kNever;  // kNever once it is answered.
+  TimePoint last_sent_probe_time_ = TimePoint::min();
   TimePoint silence_start_time_ = kNever;
   bool is_probe_requested_ = false;
 };

@@ -32,6 +32,9 @@ constexpr std::size_t kMaxLimitedWindowSize = 256 * kKibibyte;
 // For one median. A few stalled modems must not decide it.
 constexpr std::size_t kMinQueueDelayCount = 5;
 constexpr std::size_t kMaxQueueDelayCount = 255;
+// From this median on, openers take their subflows for silent. Each gives one sample per interval.
+constexpr Duration kCriticalQueueDelay = 250ms;
+constexpr std::size_t kMinCommonQueueDelayCount = 24;
 
 }  // namespace
 
@@ -55,10 +58,13 @@ void LoadController::record_queue_delay(Duration delay) {
 void LoadController::finish_sample() {
   sample_ = std::exchange(sample_sum_, {});
   sample_->loss_fraction /= std::max(std::exchange(loss_sample_count_, 0), 1U);
+  common_queue_delay_ = {};
   if (queue_delays_.size() < kMinQueueDelayCount) return;
   const auto median = queue_delays_.begin() + std::ssize(queue_delays_) / 2;
   std::ranges::nth_element(queue_delays_, median);
   sample_->queue_delay = *median;
+  if (queue_delays_.size() >= kMinCommonQueueDelayCount && *median > kCriticalQueueDelay)
+    common_queue_delay_ = *median;
   queue_delays_.clear();
 }
 
@@ -75,6 +81,7 @@ void LoadController::finish_interval(std::uint64_t packet_count, std::size_t con
   const Duration backlog_delay = std::exchange(min_delay_, std::nullopt).value_or(0s);
   backlog_interval_count_ =
       is_high_load && backlog_delay > kCriticalInputDelay ? backlog_interval_count_ + 1 : 0;
+  backlog_delay_ = backlog_interval_count_ > 0 ? backlog_delay : 0s;
   const Duration delay = std::exchange(has_many_senders_, false) ? backlog_delay : 0s;
   if (delay > kTargetInputDelay) {
     max_window_size_ =

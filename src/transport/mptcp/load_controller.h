@@ -37,6 +37,10 @@ class LoadController {
   [[nodiscard]] bool should_drop_syns() const {
     return backlog_interval_count_ % kSynIntervalCount != 0;
   }
+  // Of the last interval, if it was critical; otherwise 0.
+  [[nodiscard]] Duration get_backlog_delay() const { return backlog_delay_; }
+  // The median of the last interval, if many subflows share a critical one; otherwise 0.
+  [[nodiscard]] Duration get_common_queue_delay() const { return common_queue_delay_; }
   // Of each subflow.
   [[nodiscard]] std::size_t get_max_window_size() const { return max_window_size_; }
 
@@ -49,6 +53,8 @@ class LoadController {
 
   bool is_always_busy_;
   bool is_busy_ = false;
+  Duration backlog_delay_{};
+  Duration common_queue_delay_{};
   tcp::AckPolicy ack_policy_;
   std::size_t max_window_size_ = kUnlimited;
   std::size_t min_window_size_ = kUnlimited;

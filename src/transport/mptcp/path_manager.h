@@ -19,6 +19,7 @@ class PathManager {
   void cancel_joins();
   void cancel_attempts();
 
+  OverloadBackoff& get_backoff() { return backoff_; }
   PathSet& get_path_set() { return paths_; }
   void set_policy(InterfacePolicy policy);
   void invalidate_paths() { are_paths_current_ = false; }
@@ -36,6 +37,7 @@ class PathManager {
   PathSet paths_;
   FirstSubflowRace race_;
   Joiner joiner_;
+  OverloadBackoff backoff_;
   TimePoint last_turn_time_;
   bool are_paths_current_ = false;
 };

@@ -108,9 +108,12 @@ TimePoint PathSet::get_retry_time(const Path& path) const {
     return path.failure_time + (has_alternative ? std::min<Duration>(5s * factor, 5min) : 0s);
   }
   const bool is_persistent = path.last_cause != CloseCause::kFailed && has_alternative;
-  return path.failure_time + (is_persistent
-                                  ? std::min<Duration>(500ms * (factor - 1), 30s)
-                                  : std::min<Duration>(50ms * (factor - 1), probe_interval_));
+  // Under TLS, a pool uses such a path through a plain connection meanwhile.
+  const int persistent_factor =
+      connection_.get_fallback().is_authenticated() ? factor * factor : factor;
+  const Duration delay = is_persistent ? std::min<Duration>(500ms * (persistent_factor - 1), 30s)
+                                       : std::min<Duration>(50ms * (factor - 1), probe_interval_);
+  return path.failure_time + std::max(delay, connection_.get_retry_interval());
 }
 
 }  // namespace haul::mptcp

@@ -28,6 +28,8 @@ struct ProtocolState {
   bool is_opener;
   bool is_idle = false;               // See Stream::set_idle().
   bool allows_deferred_acks = false;  // See Stream::allow_deferred_acks().
+  // The least time between two probes, SYNs or timeouts on one path, as of the last full turn.
+  Duration retry_interval{};
   Fallback fallback;
   Subflows subflows;
   Key local_key;

@@ -66,6 +66,8 @@ struct PathStatus {
   std::uint64_t reinjected_bytes = 0;
   std::uint64_t received_bytes = 0;
   std::optional<TimePoint> last_receive_time;
+  // The latest answer was late, and the next ones may wait in the same queue until then.
+  TimePoint late_answer_deadline;
   bool is_receive_window_full = false;  // That of the subflow, which a middlebox may reduce.
 };
 
@@ -79,6 +81,7 @@ struct StreamStatus {
   std::uint64_t acked_offset = 0;  // The DATA_ACK, which is not authenticated.
   std::uint64_t received_offset = 0;
   std::uint64_t read_offset = 0;
+  TimePoint overload_end_time;  // An opener backs off until then, since its peer is overloaded.
   std::vector<PathStatus> paths;
 };
 
@@ -134,7 +137,8 @@ class Stream : public ByteStream {
   // Sends an ACK on every subflow. It refreshes a NAT mapping, and the peer does not answer it.
   virtual void request_ack() {}
 
-  // The application awaits no reply, so keepalives start at StreamConfig::keepalive_interval.
+  // The application awaits no reply, so keepalives start at StreamConfig::keepalive_interval, and
+  // retries are less frequent.
   virtual void set_idle(bool /*is_idle*/) {}
 
   // The peer is short of CPU time, so steady subflows may ask it for fewer ACKs.

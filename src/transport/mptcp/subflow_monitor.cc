@@ -25,6 +25,7 @@ void SubflowMonitor::expire_timers(Subflow& subflow) {
     }
     return;
   }
+  subflow.get_sender().set_min_timeout(state_.retry_interval);
   subflow.get_sender().handle_timeout(now_);
   if (subflow.liveness.get_silence_deadline(subflow.get_sender()) <= now_) mark_silent(subflow);
 

@@ -11,6 +11,7 @@ void add_subflow_status(const Subflow& subflow, PathStatus& status) {
   status.min_rtt = sender.get_rtt().get_minimum();
   status.congestion_window = sender.get_controller().get_window();
   status.bytes_in_flight = sender.get_bytes_in_flight();
+  status.late_answer_deadline = sender.get_late_answer_deadline();
   status.is_receive_window_full = sender.get_window_space() < sender.get_mss();
   // A subflow that closes at once must not replace its predecessor's measurement with a guess.
   if (status.bandwidth_estimate == 0 || sender.get_delivered_bytes() > status.congestion_window) {

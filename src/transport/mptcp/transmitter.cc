@@ -61,8 +61,10 @@ TimePoint Transmitter::transmit_data(const SubflowSelection& usable) {
   }
   if (!state_.fallback.is_confirmed()) return deadline;
 
-  // A busy listener's short replies are nearly always acknowledged before a copy could arrive.
-  if (state_.context.load.is_busy() && !state_.is_opener && is_data_held_by_working_subflow()) {
+  // A busy listener's short replies are nearly always acknowledged before a copy could arrive. An
+  // overloaded listener delays all subflows alike.
+  if (((state_.context.load.is_busy() && !state_.is_opener) || state_.retry_interval > 0s) &&
+      is_data_held_by_working_subflow()) {
     return deadline;
   }
   Reinjector& reinjector = state_.sender.get_reinjector();

@@ -208,7 +208,7 @@ void Sender::restart_timer(TimePoint now) {
     return;
   }
   const TimePoint request_time = get_ack_request_time();
-  now = std::max(now, request_time);
+  now = timer_start_time_ = std::max(now, request_time);
   if (has_usable_sack()) {
     const Duration ack_interval =
         from_seconds(kOutageSegmentCount * get_mss() / controller_->get_bandwidth_estimate());
@@ -233,8 +233,10 @@ void Sender::restart_timer(TimePoint now) {
 TimePoint Sender::get_next_deadline(bool has_more_data) const {
   TimePoint send_time = has_more_data && can_accept_data() ? next_send_time_ : kNever;
   if (scoreboard_.has_sendable()) send_time = get_send_time();
-  return std::min({reorder_deadline_, outage_deadline_, probe_deadline_, timeout_deadline_,
-                   send_time, get_prediction_deadline()});
+  return std::min(
+      {reorder_deadline_, outage_deadline_,
+       std::max(std::min(probe_deadline_, timeout_deadline_), get_min_timeout_deadline()),
+       send_time, get_prediction_deadline()});
 }
 
 void Sender::handle_timeout(TimePoint now) {
@@ -248,9 +250,12 @@ void Sender::handle_timeout(TimePoint now) {
     outage_deadline_ = kNever;
     outage_allowance_ = controller_->get_outage_allowance();
   }
+  if (now < get_min_timeout_deadline() || now < std::min(probe_deadline_, timeout_deadline_))
+    return;
+  timer_start_time_ = now;
   if (timeout_deadline_ <= now) {
     handle_retransmission_timeout(now);
-  } else if (probe_deadline_ <= now) {
+  } else {
     probe_deadline_ = kNever;
     timeout_deadline_ = now + rtt_.get_timeout();
     is_probe_due_ = true;

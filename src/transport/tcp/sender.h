@@ -38,6 +38,18 @@ class Sender {
   // An ICMP message says that the segment at `offset` exceeds `mtu`.
   void handle_packet_too_big(TimePoint now, std::uint64_t offset, std::uint32_t mtu);
   void handle_timeout(TimePoint now);
+  // A floor for the loss probe and the retransmission timeout, also for those that are running.
+  void set_min_timeout(Duration timeout) { min_timeout_ = timeout; }
+  [[nodiscard]] Duration get_min_timeout() const { return min_timeout_; }
+  [[nodiscard]] TimePoint get_min_timeout_deadline() const {
+    return min_timeout_ == 0s ? TimePoint::min() : timer_start_time_ + min_timeout_;
+  }
+  // The RTT of the latest answer if that was late, as behind a deep queue; otherwise 0.
+  [[nodiscard]] Duration get_late_rtt() const { return late_rtt_; }
+  // Until then, further answers may be in that queue.
+  [[nodiscard]] TimePoint get_late_answer_deadline() const {
+    return late_rtt_ == 0s ? TimePoint{} : late_answer_time_ + 3 * late_rtt_ / 2;
+  }
   // The time of the next handle_timeout() or paced poll_segment(). Call after polling.
   [[nodiscard]] TimePoint get_next_deadline(bool has_more_data) const;
 
@@ -167,6 +179,7 @@ class Sender {
   void detect_losses(congestion::AckSample& sample);
   void mark_lost(SentSegment& segment, congestion::AckSample& sample);
   void handle_retransmission_timeout(TimePoint now);
+  void record_echo(TimePoint now, const Ack& ack);
   void restart_timer(TimePoint now);
   SentSegment& select_segment(TimePoint now);
   // The index of the next segment to send for the blocking range.
@@ -213,6 +226,10 @@ class Sender {
   TimePoint timeout_deadline_ = kNever;
   TimePoint last_timeout_time_ = TimePoint::min();
   TimePoint last_echo_time_ = TimePoint::min();
+  TimePoint late_answer_time_;
+  Duration late_rtt_{};
+  TimePoint timer_start_time_;
+  Duration min_timeout_{};
   std::uint64_t recovery_end_offset_ = 0;    // In recovery while acked_offset_ is below it.
   std::uint64_t retransmission_credit_ = 0;  // Half of the bytes SACKed in an urgent recovery.
   bool is_recovery_urgent_ = false;

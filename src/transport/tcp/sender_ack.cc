@@ -4,6 +4,10 @@
 namespace haul::tcp {
 namespace {
 
+// An answer is late beyond either. The first exceeds wire::kMaxAckDeferral.
+constexpr Duration kLateQueueDelay = 500ms;
+constexpr Duration kMaxWorkingRtt = 1s;
+constexpr Duration kMaxLateRtt = 4s;  // A longer one probably includes an outage.
 constexpr std::uint32_t kDuplicateAckThreshold = 3;
 constexpr std::uint8_t kMaxReorderWindowMultiplier = 16;
 // The reordering window returns to its initial size after this long without a D-SACK.
@@ -41,11 +45,23 @@ void Sender::finish_sample(congestion::AckSample& sample) {
   controller_->handle_ack(sample);
 }
 
+// A segment with data may leave long after the one that it echoes.
+void Sender::record_echo(TimePoint now, const Ack& ack) {
+  last_echo_time_ = *ack.echo_time;
+  const Duration rtt = now - last_echo_time_;
+  if (rtt <= std::min(rtt_.get_minimum() + kLateQueueDelay, kMaxWorkingRtt)) {
+    late_rtt_ = {};
+  } else if (ack.is_pure) {
+    late_rtt_ = std::min(rtt, kMaxLateRtt);
+    late_answer_time_ = now;
+  }
+}
+
 bool Sender::handle_ack(TimePoint now, const Ack& ack) {
   HAUL_CHECK(ack.offset <= sent_offset_);
   bool is_answer = ack.is_pure;
   if (ack.echo_time > last_echo_time_) {
-    last_echo_time_ = *ack.echo_time;
+    record_echo(now, ack);
     is_answer = true;
   }
   // An older ACK is reordered, or comes from the peer after a proxy's.

@@ -20,6 +20,9 @@ inline constexpr std::uint8_t kAck = 0x10;
 // With PSH, it marks the ACK that the sender requests for such segments.
 inline constexpr std::uint16_t kDeferredAckMark = 0x6861;
 inline constexpr Duration kMaxAckDeferral = 350ms;
+// The urgent pointer, without URG, of every segment that an overloaded listener sends. The
+// next five values ask for ever longer intervals between retries.
+inline constexpr std::uint16_t kOverloadMark = 0x6f70;
 
 struct Segment {
   SocketAddress source;

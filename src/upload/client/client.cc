@@ -208,8 +208,7 @@ class Client::Implementation final : private Task, private mptcp::StreamObserver
     pool_.set_probe_interval(is_final ? kFinalProbeInterval : kProbeInterval);
     pool_.set_overtaking_upload(has_overtaking_upload());
     update_admission(now);
-    pool_.set_link_demand(
-        link_demand_.update_demand(now, queue_, pool_.is_welcomed(), is_link_limited()));
+    pool_.set_link_demand(link_demand_.update_demand(now, queue_, is_link_limited()));
     pool_.supervise_connections(now, is_busy && !admission_.is_waiting());
     if (const std::optional<Error> refusal = pool_.take_refusal()) {
       queue_.fail_pending_uploads(*refusal);

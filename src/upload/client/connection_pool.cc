@@ -73,9 +73,12 @@ void ConnectionPool::start_move(TimePoint now, MoveCause cause) {
 void ConnectionPool::supervise_connections(TimePoint now, bool is_busy) {
   // An idle pool has no tick, so each of its rare events is a reason to look.
   if (std::exchange(is_busy_, is_busy) && is_busy && now < deadline_) return;
-  context_.is_backing_off = !is_busy && context_.config.backs_off_while_idle;
+  context_.is_idle = !is_busy && context_.config.backs_off_while_idle;
+  context_.is_overloaded = !attempts_.empty() && attempts_.front()->is_overloaded(now);
+  abandon_overloaded_servers(now);
   context_.server_count = std::min(servers_.get_server_count(), kMaxAttemptCount);
-  for (const auto& attempt : attempts_) attempt->supervise_connections(now, is_busy);
+  for (const auto& attempt : attempts_)
+    attempt->supervise_connections(now, is_busy, attempt == attempts_.front());
   remove_failed_servers(now);
   select_current_server(now);
   try_next_server(now, is_busy);
@@ -87,6 +90,16 @@ void ConnectionPool::supervise_connections(TimePoint now, bool is_busy) {
     }
   }
   schedule_supervision(now);
+}
+
+// The SYN/ACK shows the overload, so the server is spared the TLS handshake.
+void ConnectionPool::abandon_overloaded_servers(TimePoint now) {
+  if (!context_.is_overloaded) return;
+  const auto abandoned =
+      std::remove_if(attempts_.begin() + 1, attempts_.end(), [now](const auto& attempt) {
+        return attempt->is_overloaded(now) && !attempt->is_welcomed();
+      });
+  attempts_.erase(abandoned, attempts_.end());
 }
 
 void ConnectionPool::remove_failed_servers(TimePoint now) {
@@ -128,8 +141,10 @@ void ConnectionPool::select_current_server(TimePoint now) {
   }
   if (!is_welcomed()) return;
   attempts_.resize(1);
-  unanswered_attempt_count_ = 0;
-  idle_attempt_time_ = now;
+  if (!context_.is_overloaded) {
+    unanswered_attempt_count_ = 0;
+    next_attempt_time_ = now;
+  }
   servers_.record_answer(get_server());
   context_.last_error.clear();
   if (!servers_.is_preferred(get_server()) && move_time_ <= now - kMoveRetryDelay) {
@@ -139,11 +154,13 @@ void ConnectionPool::select_current_server(TimePoint now) {
 
 void ConnectionPool::try_next_server(TimePoint now, bool is_busy) {
   Duration timeout = ServerConnections::kQueuedHandshakeTimeout;
-  const bool is_backing_off = context_.is_backing_off;
+  const bool is_backing_off = context_.is_backing_off();
   const bool is_answered =
-      !attempts_.empty() && attempts_.front()->is_answering(is_backing_off ? now - timeout : now);
+      !attempts_.empty() &&
+      (attempts_.front()->is_answering(context_.is_idle ? now - timeout : now) ||
+       (is_welcomed() && attempts_.front()->expects_late_answers(now)));
   if (is_answered && move_cause_ == MoveCause::kNone) return;
-  if (is_backing_off && now < idle_attempt_time_) return;
+  if (is_backing_off && now < next_attempt_time_) return;
   timeout *= std::ssize(attempts_);
   if (std::ranges::any_of(
           attempts_, [&](const auto& attempt) { return attempt->is_starting(now, timeout); })) {
@@ -155,19 +172,21 @@ void ConnectionPool::try_next_server(TimePoint now, bool is_busy) {
            std::ranges::count(attempts_, address, &ServerConnections::get_server) == 0;
   });
   if (!server) return;
-  if (is_backing_off) attempts_.resize(is_welcomed() ? 1 : 0);
+  if (is_backing_off)
+    attempts_.resize(
+        is_welcomed() || (context_.is_overloaded && is_busy && !attempts_.empty()) ? 1 : 0);
   if (attempts_.size() == kMaxAttemptCount) attempts_.erase(attempts_.begin() + 1);
-  idle_attempt_time_ =
+  next_attempt_time_ =
       now + from_seconds(to_seconds(kIdleBackoff.get_delay(unanswered_attempt_count_++)) *
                          (0.5 + context_.random.draw_fraction()));
   attempts_.push_back(std::make_unique<ServerConnections>(now, context_, *server));
-  attempts_.back()->supervise_connections(now, is_busy);
+  attempts_.back()->supervise_connections(now, is_busy, attempts_.size() == 1);
 }
 
 void ConnectionPool::schedule_supervision(TimePoint now) {
   if (attempts_.empty()) {
-    deadline_ = context_.is_backing_off && now < idle_attempt_time_
-                    ? idle_attempt_time_
+    deadline_ = context_.is_backing_off() && now < next_attempt_time_
+                    ? next_attempt_time_
                     : servers_.find_next_retry_time(now);
     return;
   }

@@ -76,6 +76,7 @@ class ConnectionPool {
 
   template <typename Visitor>
   void visit_connections(const Visitor& visitor) const;
+  void abandon_overloaded_servers(TimePoint now);
   void remove_failed_servers(TimePoint now);
   void start_move(TimePoint now, MoveCause cause);
   void select_current_server(TimePoint now);
@@ -92,7 +93,7 @@ class ConnectionPool {
   TimePoint move_time_ = TimePoint::min();  // The start of the last move.
   TimePoint last_message_time_ = TimePoint::min();
   std::uint32_t unanswered_attempt_count_ = 0;
-  TimePoint idle_attempt_time_;  // While it backs off, no server is tried before.
+  TimePoint next_attempt_time_;  // While it backs off, no server is tried before.
   TimePoint deadline_ = kNever;
   std::optional<Error> refusal_;
   bool is_busy_ = false;

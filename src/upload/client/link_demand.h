@@ -9,10 +9,9 @@ namespace haul::upload {
 // See journal/needless-handshakes.md.
 class LinkDemand {
  public:
-  // `is_welcomed` is that of the pool. `is_link_limited` means that bytes wait for a connection
+  // `is_link_limited` means that bytes wait for a connection
   // that the server does not block. Once true, the result stays so until no upload is pending.
-  bool update_demand(TimePoint now, const UploadQueue& queue, bool is_welcomed,
-                     bool is_link_limited);
+  bool update_demand(TimePoint now, const UploadQueue& queue, bool is_link_limited);
 
  private:
   TimePoint limit_start_time_ = kNever;

@@ -11,6 +11,7 @@ constexpr Duration kOpenAheadTime = 2s;
 constexpr double kMaxOpenAheadBytes = 16 * kMebibyte;
 constexpr std::size_t kMaxOpenAheadCount = 64;
 constexpr std::uint64_t kUnorderedSpeculativeSize = 2 * kKibibyte;
+constexpr std::uint64_t kUnadmittedSpeculativeSize = 8 * kKibibyte;
 constexpr std::size_t kPrefetchCount = 16;
 constexpr std::uint64_t kPrefetchBytes = kMebibyte;
 // After this long without a reply, the first upload's requests are repeated on every connection.
@@ -100,6 +101,7 @@ void Sender::handle_reply(TimePoint now, const UploadReply& reply) {
     }
     if (!opening->handle_opened(*opened)) return close_handle(handle);
     has_opened_upload_ = true;
+    is_admitted_ |= upload->get_size() > kMaxSpeculativeSize;
     check_opening(now, *opening, *upload);
   } else if (const auto* committed = std::get_if<Committed>(&reply)) {
     if (!opening->handle_commit(committed->committed_offset, *upload)) return close_handle(handle);
@@ -172,7 +174,7 @@ void Sender::send_uploads(TimePoint now, std::span<const ConnectionState> states
     while (!openings_.empty()) remove_opening(openings_.begin()->first);
     closed_handles_.clear();
     open_credit_ = kInitialOpenCredit;
-    has_opened_upload_ = false;
+    has_opened_upload_ = is_admitted_ = false;
     update_time_ = now;
   }
   scheduler_.update_connections(now, states);
@@ -191,6 +193,7 @@ void Sender::send_uploads(TimePoint now, std::span<const ConnectionState> states
 }
 
 void Sender::update_openings(TimePoint now) {
+  is_admitted_ &= min_priority_ == 0 && !queue_.get_pending_uploads().empty();
   growing_upload_scheduler_.defer_uploads(now, queue_, openings_, open_credit_);
   const UploadId first_id = queue_.find_first_admitted_id();
   for (auto entry = openings_.begin(); entry != openings_.end();) {
@@ -235,7 +238,15 @@ bool Sender::update_opening(TimePoint now, Opening& opening, Upload& upload, boo
 // The ordinal must follow whatever is sent before it, and the rate of a new pool is unknown. Each
 // further attempt or connection adds bytes, since the earlier ones may have arrived.
 std::uint64_t Sender::get_speculative_size(const Upload& upload) const {
-  if (upload.ordinal.is_assigned() || has_opened_upload_) return kMaxSpeculativeSize;
+  if (upload.ordinal.is_assigned() || has_opened_upload_) {
+    // A server may tell a large upload to wait, and then rejects these bytes. One that has
+    // reserved its ordinal has admitted it.
+    const bool may_wait =
+        (upload.source->get_description().supplies_ordinal || !upload.ordinal.is_assigned()) &&
+        upload.get_size() > kMaxSpeculativeSize && upload.rank.get_link_priority() == 0 &&
+        !is_admitted_;
+    return may_wait ? kUnadmittedSpeculativeSize : kMaxSpeculativeSize;
+  }
   return upload.is_pending() && &upload == queue_.get_pending_uploads().begin()->second
              ? kUnorderedSpeculativeSize *
                    (upload.open_count + std::max<std::size_t>(connection_count_, 1) - 1)

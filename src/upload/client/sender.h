@@ -79,6 +79,7 @@ class Sender final : private RangeWriter {
   std::size_t open_credit_ = kInitialOpenCredit;
   std::uint32_t min_priority_ = 0;
   bool has_opened_upload_ = false;
+  bool is_admitted_ = false;  // A large upload has opened since the pool last waited or was idle.
   Handle last_handle_ = 0;
   // The openings are updated after a change, and otherwise once per tick.
   std::uint64_t queue_change_count_ = 0;

@@ -21,6 +21,11 @@ constexpr Duration kSpareLifetime = 1200ms;
 constexpr Duration kMaxSpareReplacementRtt = 250ms;
 // Up to this RTT, they also leave time for a retransmission.
 constexpr Duration kMaxDeferredLinkRtt = 150ms;
+// While the server reports an overload, a path works. Only a middlebox could then be at fault.
+constexpr Duration kOverloadReplacementDelay = 15s;
+// Only the current server must be found within 2 s of a link's return. The transport's first SYNs
+// are frequent anyway.
+constexpr int kOtherServerProbeFactor = 4;
 constexpr Duration kIsolationTime = 1min;
 constexpr std::size_t kMaxLinkConnectionCount = 3;
 // Written bytes cannot be withdrawn. A connection whose rate has collapsed is replaced if an urgent
@@ -61,7 +66,8 @@ ServerConnections::~ServerConnections() {
   while (!members_.empty()) close_connection(0);
 }
 
-void ServerConnections::supervise_connections(TimePoint now, bool is_busy) {
+void ServerConnections::supervise_connections(TimePoint now, bool is_busy, bool is_current) {
+  is_current_ = is_current;
   // Saves the retransmissions of their SYN/ACKs.
   if (!is_busy && is_working(now)) spare_expiry_time_ = std::min(spare_expiry_time_, now);
   update_links(now);
@@ -77,14 +83,16 @@ void ServerConnections::supervise_connections(TimePoint now, bool is_busy) {
   close_superseded_connections(now);
   open_multipath_connection(now, is_busy);
   const bool has_stalled = is_stalled(now);
+  const Duration backoff_delay =
+      context_.is_overloaded ? kOverloadReplacementDelay : kQueuedHandshakeTimeout;
   for (Link& link : links_) {
     if (std::ranges::any_of(members_, [&](const Member& member) {
           return covers_link(now, member, link) && (member.link_id || !link.is_long || !is_busy);
         })) {
       link.covered_time = now;
       if (now - link.attempt_time >= kHandshakeTimeout) link.attempt_count = 0;
-    } else if (context_.is_backing_off ? is_stalled(now - kQueuedHandshakeTimeout * members_.size())
-                                       : has_stalled || (is_busy && !can_defer_link(now, link))) {
+    } else if (context_.is_backing_off() ? is_stalled(now - backoff_delay * members_.size())
+                                         : has_stalled || (is_busy && !can_defer_link(now, link))) {
       open_plain_connection(now, link);
     }
   }
@@ -95,7 +103,7 @@ bool ServerConnections::is_stalled(TimePoint time) const {
     const Connection& connection = *member.connection;
     return connection.is_stalled(time) &&
            (connection.is_welcomed() ||
-            (context_.is_backing_off && member.link_id && !connection.is_handshake_queued()));
+            (context_.is_backing_off() && member.link_id && !connection.is_handshake_queued()));
   });
 }
 
@@ -170,10 +178,10 @@ void ServerConnections::update_member(TimePoint now, Member& member) {
       member.link_id && std::ranges::any_of(members_, [&](const Member& other) {
         return other.connection->get_path_state(*member.link_id) == PathState::kActive;
       });
-  connection.set_probe_interval(is_link_active
-                                    ? std::min(context_.probe_interval, kLinkBackoff.first_delay)
-                                    : context_.probe_interval);
-  connection.get_stream().set_idle(context_.is_backing_off && connection.is_welcomed());
+  connection.set_probe_interval(
+      is_link_active ? std::min(context_.probe_interval, kLinkBackoff.first_delay)
+                     : context_.probe_interval * (is_current_ ? 1 : kOtherServerProbeFactor));
+  connection.get_stream().set_idle(context_.is_idle && connection.is_welcomed());
   if (connection.is_welcomed())
     welcome_time_ = std::max(welcome_time_, connection.get_welcome_time());
   if (connection.is_welcomed() && !connection.is_stalled(now)) {
@@ -331,7 +339,7 @@ void ServerConnections::close_superseded_connections(TimePoint now) {
 
 void ServerConnections::open_multipath_connection(TimePoint now, bool is_busy) {
   if (now < multipath_time_ || find_multipath_connection() != nullptr) return;
-  if (context_.is_backing_off && !members_.empty() && !is_welcomed()) return;
+  if (!members_.empty() && (context_.is_overloaded || (context_.is_idle && !is_welcomed()))) return;
   if (!links_.empty() && !has_racing_link(now)) {
     // A plain connection never learns that its link would now pass the options.
     if (!is_busy || (!context_.needs_every_link && is_working(now))) return;
@@ -340,7 +348,7 @@ void ServerConnections::open_multipath_connection(TimePoint now, bool is_busy) {
   }
   open_connection(now, std::nullopt);
   for (Link& link : links_) {
-    if (!is_busy || link.spare_stream ||
+    if (!is_busy || context_.is_overloaded || link.spare_stream ||
         std::ranges::count(members_, link.id, &Member::link_id) > 0)
       continue;
     mptcp::ConnectOptions options = make_options(now, link.id);
@@ -357,7 +365,7 @@ bool ServerConnections::has_racing_link(TimePoint now) const {
 
 TimePoint ServerConnections::get_idle_deadline() const {
   return find_multipath_connection() == nullptr && has_racing_link(multipath_time_)
-             ? std::min(multipath_time_, spare_expiry_time_)
+             ? std::min(std::max(multipath_time_, get_overload_end_time()), spare_expiry_time_)
              : spare_expiry_time_;
 }
 
@@ -422,6 +430,7 @@ TimePoint ServerConnections::get_handshake_deadline(TimePoint now, const Member&
 }
 
 void ServerConnections::open_plain_connection(TimePoint now, Link& link) {
+  if (expects_late_answers(now, link.id) && (link.attempt_count > 0 || is_stalled(now))) return;
   std::vector<std::size_t> indexes;
   for (std::size_t index = 0; index < members_.size(); ++index) {
     if (members_[index].link_id == link.id) indexes.push_back(index);
@@ -527,8 +536,26 @@ bool ServerConnections::is_welcomed() const {
                              [](const Member& member) { return member.connection->is_welcomed(); });
 }
 
+TimePoint ServerConnections::get_overload_end_time() const {
+  TimePoint end_time;
+  for (const Member& member : members_)
+    end_time = std::max(end_time, member.connection->get_status().overload_end_time);
+  return end_time;
+}
+
+bool ServerConnections::expects_late_answers(TimePoint now,
+                                             std::optional<InterfaceId> link_id) const {
+  return std::ranges::any_of(members_, [&](const Member& member) {
+    return std::ranges::any_of(member.connection->get_status().paths,
+                               [&](const mptcp::PathStatus& path) {
+                                 return now < path.late_answer_deadline &&
+                                        path.interface_id == link_id.value_or(path.interface_id);
+                               });
+  });
+}
+
 bool ServerConnections::is_starting(TimePoint now, Duration timeout) const {
-  if (context_.is_backing_off) {
+  if (context_.is_idle) {
     return now - start_time_ < kHandshakeTimeout &&
            std::ranges::any_of(members_, [&](const Member& member) {
              const Connection& connection = *member.connection;

@@ -23,10 +23,14 @@ struct ConnectionContext {
   std::string last_error;
   Duration probe_interval = 1s;
   std::size_t server_count = 0;           // That the pool tries at once if none answers.
-  bool is_backing_off = false;            // See PoolConfig::backs_off_while_idle.
+  bool is_idle = false;                   // And PoolConfig::backs_off_while_idle is set.
+  bool is_overloaded = false;             // The current server is.
   bool has_overtaking_upload = false;     // A pending upload is more urgent than another.
   bool needs_every_link = true;           // While it is busy.
   bool has_authenticated_server = false;  // At any time.
+
+  // The pool then tries one link and one further server at a time, with growing delays.
+  [[nodiscard]] bool is_backing_off() const { return is_idle || is_overloaded; }
 };
 
 class ServerConnections {
@@ -46,7 +50,8 @@ class ServerConnections {
   ~ServerConnections();
 
   // Opens and closes connections. Unless `is_busy`, one that works is enough.
-  void supervise_connections(TimePoint now, bool is_busy);
+  // `is_current` is false for a server that the pool only tries.
+  void supervise_connections(TimePoint now, bool is_busy, bool is_current);
   // When supervise_connections() is next due while nothing is sent and nothing arrives.
   [[nodiscard]] TimePoint get_idle_deadline() const;
 
@@ -60,6 +65,11 @@ class ServerConnections {
   // The server has authenticated, and is not silent.
   [[nodiscard]] bool is_answering(TimePoint now) const;
   [[nodiscard]] bool is_welcomed() const;
+  // The server's segments say so. A further connection to it would only add to its load.
+  [[nodiscard]] bool is_overloaded(TimePoint now) const { return now < get_overload_end_time(); }
+  // On that link, or on any, a queue delays the answers, so their absence is no sign of a failure.
+  [[nodiscard]] bool expects_late_answers(TimePoint now,
+                                          std::optional<InterfaceId> link_id = {}) const;
   // A connection is welcomed, and has neither failed nor stalled.
   [[nodiscard]] bool is_working(TimePoint now) const;
   // The first handshake is advancing, or has waited in the server's queue for less than `timeout`.
@@ -95,6 +105,7 @@ class ServerConnections {
   [[nodiscard]] bool is_stalled(TimePoint time) const;
   // The other connections suffice, and one on `link` would still be in time if they failed.
   [[nodiscard]] bool can_defer_link(TimePoint now, const Link& link) const;
+  [[nodiscard]] TimePoint get_overload_end_time() const;
   void update_links(TimePoint now);
   // 0 if unknown.
   [[nodiscard]] Duration find_min_rtt(const Link& link) const;
@@ -145,6 +156,7 @@ class ServerConnections {
   std::uint32_t multipath_failure_count_ = 0;
   std::optional<Error> failure_;
   bool has_worked_ = false;
+  bool is_current_ = false;
 };
 
 }  // namespace haul::upload
