@@ -206,7 +206,10 @@ class Client::Implementation final : private Task, private mptcp::StreamObserver
     }
     const bool is_final = queue_.get_deadline() <= now + kFinalProbingTime;
     pool_.set_probe_interval(is_final ? kFinalProbeInterval : kProbeInterval);
-    pool_.set_overtaking_upload(has_overtaking_upload());
+    const bool is_overtaking = has_overtaking_upload();
+    pool_.set_overtaking_upload(
+        now, is_overtaking,
+        is_overtaking && queue_.get_pending_uploads().begin()->second->generation > 0);
     update_admission(now);
     pool_.set_link_demand(link_demand_.update_demand(now, queue_, is_link_limited()));
     pool_.supervise_connections(now, is_busy && !admission_.is_waiting());

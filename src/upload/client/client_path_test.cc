@@ -123,6 +123,36 @@ TEST_F(BacklogFailoverTest, TheBacklogContinuesIfTheLinkDropsNewConnections) {
   EXPECT_EQ(list_link_kinds().at(1), LinkKind::kSubflow);
 }
 
+// The server has stopped reading "clip", whose bytes fill the connection.
+class ThrottledConnectionTest : public ClientPathTest {
+ protected:
+  void throttle_clip() {
+    server_config_.max_session_unreleased_bytes = 64 * kKibibyte;
+    start_hosts({make_path(20, 20ms)});
+    enqueue_file("clip", 20'000'000);
+    run_until(1s);
+    servers_[0].ingest->is_blocked = true;
+    run_until(3s);
+  }
+};
+
+TEST_F(ThrottledConnectionTest, AnUrgentOpenOvertakesTheUnreadBytes) {
+  throttle_clip();
+  enqueue_file("incident", 10'000, 9);
+  run_until(4500ms);
+  EXPECT_EQ(servers_[0].ingest->open_requests.back().key.name, "incident");
+  servers_[0].ingest->is_blocked = false;
+  expect_all_saved();
+}
+
+TEST_F(ThrottledConnectionTest, AnUrgentOpenThatStaysUnansweredCostsOneConnection) {
+  throttle_clip();
+  servers_[0].ingest->unanswered_prefix = "incident";
+  enqueue_file("incident", 10'000, 9);
+  run_until(14s);
+  EXPECT_EQ(get_counters().opened_connection_count, 2U);
+}
+
 TEST_F(ClientPathTest, AClientWithABackupConnectionYieldsWithoutTimingOut) {
   client_config_.interface_policy.overrides[1] = InterfaceUse::kBackup;
   start_hosts({make_path(4, 20ms), make_path(1, 80ms, {kStrip})});

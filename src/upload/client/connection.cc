@@ -228,6 +228,7 @@ void Connection::update_progress(TimePoint now, const RangeScheduler& scheduler)
   advance_time_ = std::max(advance_time_, scheduler.get_delivery_time(id_));
   answer_time_ = std::max(answer_time_, scheduler.get_delivery_time(id_));
   if (is_blocked()) blocked_time_ = now;
+  unreceipted_bytes_ = scheduler.count_unreceipted_bytes(id_);
   range_time_ = std::max({scheduler.get_wait_start_time(id_, progress_.received_offset),
                           welcome_time_, blocked_time_});
   const bool is_obstructed = scheduler.is_obstructed(id_, kStallTimeout);

@@ -86,6 +86,8 @@ class Connection {
   [[nodiscard]] bool is_obstructed() const { return obstruction_time_ != kNever; }
   [[nodiscard]] bool has_path() const { return path_time_ == kNever; }
   [[nodiscard]] bool is_blocked() const { return progress_.is_blocked; }
+  [[nodiscard]] TimePoint get_blocked_time() const { return blocked_time_; }
+  [[nodiscard]] std::uint64_t get_unreceipted_bytes() const { return unreceipted_bytes_; }
   // Of the last Admission message.
   [[nodiscard]] std::optional<std::uint32_t> get_min_priority() const { return min_priority_; }
   [[nodiscard]] bool has_unconfirmed_bytes() const { return advance_time_ != kNever; }
@@ -143,6 +145,7 @@ class Connection {
   TimePoint path_time_ = kNever;         // A working path.
   TimePoint range_time_ = kNever;        // The delivery of a whole range.
   TimePoint obstruction_time_ = kNever;  // The end of its obsolete bytes.
+  std::uint64_t unreceipted_bytes_ = 0;  // Of ranges.
   std::int64_t welcome_unix_seconds_ = 0;
   int handshake_step_count_ = 0;
   bool is_draining_ = false;

@@ -35,6 +35,12 @@ void ConnectionPool::set_interface_policy(mptcp::InterfacePolicy policy) {
   deadline_ = TimePoint{};
 }
 
+void ConnectionPool::set_overtaking_upload(TimePoint now, bool has_upload, bool is_opened) {
+  context_.has_overtaking_upload = has_upload;
+  context_.overtaking_open_time =
+      has_upload && !is_opened ? std::min(context_.overtaking_open_time, now) : kNever;
+}
+
 std::vector<ReceivedMessage> ConnectionPool::receive_messages(TimePoint now) {
   std::vector<ReceivedMessage> messages;
   visit_connections([&](Connection& connection) {

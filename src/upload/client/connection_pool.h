@@ -38,7 +38,7 @@ class ConnectionPool {
   // The time between SYNs on a link that does not work.
   void set_probe_interval(Duration interval) { context_.probe_interval = interval; }
   // A pending upload is more urgent than another, whose written bytes may delay it.
-  void set_overtaking_upload(bool has_upload) { context_.has_overtaking_upload = has_upload; }
+  void set_overtaking_upload(TimePoint now, bool has_upload, bool is_opened);
   // Unless `needs_every_link`, a short link that cannot join gets its connection only once the
   // others fail.
   void set_link_demand(bool needs_every_link) { context_.needs_every_link = needs_every_link; }

@@ -52,6 +52,14 @@ bool has_long_backlog(const Connection& connection) {
   return bandwidth > 0 && !connection.is_blocked() && status.written_offset > end_offset;
 }
 
+// The server raises a pool's share only once it has read the urgent Open, which it does at once on
+// a new connection. One that started after `open_time` has no bytes before that Open.
+bool has_throttled_open(const Connection& connection, TimePoint open_time) {
+  return open_time != kNever && connection.get_start_time() < open_time &&
+         connection.get_blocked_time() >= open_time &&
+         connection.get_unreceipted_bytes() > kBacklogAllowance;
+}
+
 bool delays_urgent_upload(TimePoint now, const ServerConnections::Member& member) {
   return member.backlog_time <= now - kBacklogConfirmationTime;
 }
@@ -83,6 +91,9 @@ void ServerConnections::supervise_connections(TimePoint now, bool is_busy, bool 
   close_superseded_connections(now);
   open_multipath_connection(now, is_busy);
   const bool has_stalled = is_stalled(now);
+  const bool delays_upload = is_busy && std::ranges::all_of(members_, [now](const Member& member) {
+                               return delays_urgent_upload(now, member);
+                             });
   const Duration backoff_delay =
       context_.is_overloaded ? kOverloadReplacementDelay : kQueuedHandshakeTimeout;
   for (Link& link : links_) {
@@ -91,8 +102,9 @@ void ServerConnections::supervise_connections(TimePoint now, bool is_busy, bool 
         })) {
       link.covered_time = now;
       if (now - link.attempt_time >= kHandshakeTimeout) link.attempt_count = 0;
-    } else if (context_.is_backing_off() ? is_stalled(now - backoff_delay * members_.size())
-                                         : has_stalled || (is_busy && !can_defer_link(now, link))) {
+    } else if (context_.is_backing_off() && !delays_upload
+                   ? is_stalled(now - backoff_delay * members_.size())
+                   : has_stalled || (is_busy && !can_defer_link(now, link))) {
       open_plain_connection(now, link);
     }
   }
@@ -190,7 +202,8 @@ void ServerConnections::update_member(TimePoint now, Member& member) {
   }
   has_worked_ |= is_settled(now, connection);
   context_.has_authenticated_server |= connection.is_welcomed();
-  member.backlog_time = context_.has_overtaking_upload && has_long_backlog(connection)
+  member.backlog_time = (context_.has_overtaking_upload && has_long_backlog(connection)) ||
+                                has_throttled_open(connection, context_.overtaking_open_time)
                             ? std::min(member.backlog_time, now)
                             : kNever;
   if (Link* link = find_link(member.link_id); link != nullptr && connection.is_welcomed()) {

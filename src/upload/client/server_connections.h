@@ -22,11 +22,13 @@ struct ConnectionContext {
   PathTotals closed_path_totals;
   std::string last_error;
   Duration probe_interval = 1s;
-  std::size_t server_count = 0;           // That the pool tries at once if none answers.
-  bool is_idle = false;                   // And PoolConfig::backs_off_while_idle is set.
-  bool is_overloaded = false;             // The current server is.
-  bool has_overtaking_upload = false;     // A pending upload is more urgent than another.
-  bool needs_every_link = true;           // While it is busy.
+  std::size_t server_count = 0;        // That the pool tries at once if none answers.
+  bool is_idle = false;                // And PoolConfig::backs_off_while_idle is set.
+  bool is_overloaded = false;          // The current server is.
+  bool needs_every_link = true;        // While it is busy.
+  bool has_overtaking_upload = false;  // A pending upload is more urgent than another.
+  // Since when the server has not opened that upload, or kNever.
+  TimePoint overtaking_open_time = kNever;
   bool has_authenticated_server = false;  // At any time.
 
   // The pool then tries one link and one further server at a time, with growing delays.

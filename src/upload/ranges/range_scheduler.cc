@@ -499,6 +499,11 @@ double RangeScheduler::get_bytes_per_second(ConnectionId id) const {
   return connection == nullptr ? 0 : connection->rate.get_bytes_per_second();
 }
 
+std::uint64_t RangeScheduler::count_unreceipted_bytes(ConnectionId id) const {
+  const Connection* connection = find_connection(id);
+  return connection == nullptr ? 0 : connection->sent_bytes - connection->receipted_bytes;
+}
+
 bool RangeScheduler::is_obstructed(ConnectionId id, Duration duration) const {
   const Connection* connection = find_connection(id);
   if (connection == nullptr) return false;

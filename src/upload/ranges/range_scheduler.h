@@ -93,6 +93,7 @@ class RangeScheduler {
   [[nodiscard]] Priority get_highest_priority() const;
   // Each has its zero value for an unknown connection.
   [[nodiscard]] double get_bytes_per_second(ConnectionId id) const;
+  [[nodiscard]] std::uint64_t count_unreceipted_bytes(ConnectionId id) const;
   // The connection's next `duration` goes to bytes that the receiver no longer needs.
   [[nodiscard]] bool is_obstructed(ConnectionId id, Duration duration) const;
   // When a receipt on any connection last showed that this one delivers.
