@@ -8,6 +8,9 @@ namespace {
 
 // A subflow that defers ACKs has a steady flow of data, and the next segment carries this ACK.
 constexpr Duration kReplyAckDelay = 80ms;
+// The same for any other subflow to a busy peer, within that peer's allowance for delayed ACKs.
+constexpr Duration kBusyReplyAckDelay = 30ms;
+constexpr std::uint64_t kMaxReplySize = 512;  // A larger segment may belong to a transfer.
 constexpr std::uint32_t kMinLossSampleSize = 8 * kKibibyte;
 
 tl::unexpected<SubflowReset> make_protocol_error(Counter counter) {
@@ -206,6 +209,8 @@ void DataReceiver::acknowledge_payload(TimePoint now, Subflow& subflow,
     receiver.record_deferred_segment(now, range, now + wire::kMaxAckDeferral);
   } else if (subflow.get_sender().is_deferring_acks()) {
     receiver.record_deferred_segment(now, range, now + kReplyAckDelay);
+  } else if (subflow.get_sender().may_defer_acks() && is_pushed && range.size() <= kMaxReplySize) {
+    receiver.record_deferred_segment(now, range, now + kBusyReplyAckDelay);
   } else {
     receiver.record_segment(now, range, is_pushed, context_.load.get_ack_policy());
     if (!is_marked) return;

@@ -9,6 +9,7 @@ constexpr Duration kDelayedAckAllowance = 50ms;
 constexpr Duration kMaxProbeInterval = 250ms;
 // With data in flight, a pause of the ACKs is probed at the longer of these two intervals.
 constexpr Duration kMinAckGapProbeInterval = 20ms;
+constexpr Duration kBusyAckGapProbeInterval = 100ms;
 constexpr double kAckGapSegmentCount = 3;  // Their transmission time.
 
 }  // namespace
@@ -70,13 +71,17 @@ TimePoint Liveness::get_prompt_probe_deadline(const tcp::Sender& sender, bool is
     const Duration min_interval =
         sender.get_window_space() < sender.get_mss()
             ? kMaxProbeInterval
-            : std::max(kMinAckGapProbeInterval,
+            : std::max(is_peer_busy_ ? kBusyAckGapProbeInterval : kMinAckGapProbeInterval,
                        from_seconds(kAckGapSegmentCount * sender.get_mss() /
                                     sender.get_controller().get_bandwidth_estimate()));
+    // The queue in front of a busy peer also delays the first segment after a pause.
+    const Duration min_rtt = sender.get_rtt().get_minimum();
+    const Duration rtt =
+        is_peer_busy_ ? std::min(sender.get_rtt().get_smoothed(), min_rtt + kMaxProbeInterval)
+                      : min_rtt;
     const TimePoint gap_start_time = std::max(
         std::max(last_answer_time_, sender.get_assumed_ack_time()),
-        std::max(sender.get_scoreboard()[0].first_send_time, sender.get_ack_request_time()) +
-            sender.get_rtt().get_minimum());
+        std::max(sender.get_scoreboard()[0].first_send_time, sender.get_ack_request_time()) + rtt);
     // An earlier probe would defeat the delayed ACKs of a busy server.
     if (last_probe_time_ == kNever) {
       return gap_start_time +

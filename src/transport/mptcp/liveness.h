@@ -19,6 +19,8 @@ class Liveness {
   void record_data(TimePoint now) { last_data_time_ = now; }
   void record_probe(TimePoint now);
   void request_probe() { is_probe_requested_ = true; }
+  // Such a peer delays its ACKs, and a probe and its answer cost it as much as several segments.
+  void set_peer_busy(bool is_busy) { is_peer_busy_ = is_busy; }
   void mark_silent(TimePoint now) { silence_start_time_ = now; }
 
   [[nodiscard]] bool is_silent() const { return silence_start_time_ != kNever; }
@@ -51,6 +53,7 @@ class Liveness {
   TimePoint last_sent_probe_time_ = TimePoint::min();
   TimePoint silence_start_time_ = kNever;
   bool is_probe_requested_ = false;
+  bool is_peer_busy_ = false;
 };
 
 // Linux answers at most one keepalive in 500 ms.

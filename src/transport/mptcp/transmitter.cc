@@ -211,6 +211,7 @@ TimePoint Transmitter::transmit_control(Subflow& subflow) {
   tcp::Receiver& receiver = subflow.flow.get_receiver();
   tcp::Sender& sender = subflow.get_sender();
   Liveness& liveness = subflow.liveness;
+  liveness.set_peer_busy(state_.allows_deferred_acks);
   const bool sends_keepalives = state_.is_opener || state_.config.listener_sends_keepalives;
   Duration keepalive_interval = sends_keepalives ? state_.config.keepalive_interval : 0s;
   if (state_.is_idle)

@@ -21,6 +21,10 @@ class MtuProber {
   // The size for the next new segment: larger than get_size() when a probe is due.
   [[nodiscard]] std::uint16_t get_next_size(TimePoint now) const;
 
+  // The first probe follows the next delivery, unless it has been sent.
+  void advance_first_probe() {
+    deliveries_until_first_probe_ = std::min<std::uint8_t>(deliveries_until_first_probe_, 1);
+  }
   void handle_probe_enqueued() { next_probe_time_ = kNever; }
   void handle_probe_discarded(TimePoint now) { schedule_probe(now); }
   void handle_probe_loss(TimePoint now, std::uint16_t size);

@@ -95,6 +95,7 @@ class Sender {
 
   // If true, new segments may tell the receiver to defer their ACKs. See AckPredictor.
   void allow_deferred_acks(bool is_allowed);
+  [[nodiscard]] bool may_defer_acks() const { return may_defer_acks_; }
   [[nodiscard]] bool is_deferring_acks() const {
     return may_defer_acks_ && predictor_->is_steady();
   }

@@ -5,6 +5,7 @@ namespace haul::tcp {
 
 void Sender::allow_deferred_acks(bool is_allowed) {
   may_defer_acks_ = is_allowed;
+  if (is_allowed) mtu_prober_.advance_first_probe();  // Such a receiver's cost is per packet.
   if (is_allowed && !predictor_) predictor_ = std::make_unique<AckPredictor>();
 }
 
