@@ -15,7 +15,8 @@ MAX_GROWTH = 1.1 * MEMORY_LIMIT  # See docs/configuration.md.
 
 
 # The stall is timed from each truck's first packet, but uploads start once all are connected. If a
-# loaded host takes 19 s for that, half of the trucks lose the link before they can stripe.
+# loaded host takes 19 s for that, half of the trucks lose the link before they can stripe. Above an
+# RTT of 150 ms, trucks connect on that link also if the server then tells them to wait.
 @pytest.mark.exclusive
 def test_striping_trucks_with_a_stalled_link_all_finish_within_the_limit(testbed):
     tier = IngestTier(testbed, f"[limits]\nmemory = {MEMORY_LIMIT}\n")
@@ -23,7 +24,7 @@ def test_striping_trucks_with_a_stalled_link_all_finish_within_the_limit(testbed
     idle_memory = server.process.get_peak_memory()
     workload_path = testbed.write_workload({"paths": [
         {"name": "modem", **LINK},
-        {"name": "stalled", **LINK, "middleboxes": [{"type": "strip_options"}],
+        {"name": "stalled", **LINK, "rtt_ms": 160, "middleboxes": [{"type": "strip_options"}],
          "rate_steps": [{"at_s": 10, "rate_mbit": 0}]}]})
     testbed.start_haul(
         "load", "--network", "udp", "--server", server.address, "--threads", 2,

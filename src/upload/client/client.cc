@@ -186,7 +186,7 @@ class Client::Implementation final : private Task, private mptcp::StreamObserver
   }
 
   [[nodiscard]] bool is_link_limited() const {
-    return !admission_.is_waiting() && sender_.get_scheduler().has_unsent_bytes(1) &&
+    return sender_.get_scheduler().has_unsent_bytes(1) &&
            std::ranges::any_of(pool_.get_connections(), [this](const Connection* connection) {
              const SendLimit limit = sender_.get_scheduler().get_limit(connection->get_id());
              return !connection->is_blocked() &&
@@ -211,7 +211,10 @@ class Client::Implementation final : private Task, private mptcp::StreamObserver
         now, is_overtaking,
         is_overtaking && queue_.get_pending_uploads().begin()->second->generation > 0);
     update_admission(now);
-    pool_.set_link_demand(link_demand_.update_demand(now, queue_, is_link_limited()));
+    pool_.set_link_demand(
+        link_demand_.update_demand(now, queue_,
+                                   {pool_.is_welcomed(), sender_.has_opened_upload(),
+                                    admission_.is_waiting(), is_link_limited()}));
     pool_.supervise_connections(now, is_busy && !admission_.is_waiting());
     if (const std::optional<Error> refusal = pool_.take_refusal()) {
       queue_.fail_pending_uploads(*refusal);

@@ -57,6 +57,14 @@ TEST_F(DeferredLinkTest, ALargeFileUsesTheStrippedLink) {
   EXPECT_GT(get_sent_bytes(1), 1'500'000U);
 }
 
+TEST_F(DeferredLinkTest, ALargeFileOpensNoPlainConnectionBeforeTheServerHasOpenedIt) {
+  connect_pool(20);
+  servers_[0].ingest->unanswered_prefix = "clip";
+  enqueue_file("clip", 5'000'000);
+  run_until(6s);
+  EXPECT_EQ(get_counters().opened_connection_count, 1U);
+}
+
 TEST_F(DeferredLinkTest, ASmallFileUsesTheStrippedLinkIfTheOtherIsSlow) {
   connect_pool(0.2);
   enqueue_file("file", 200'000);  // 8 s on the first link.

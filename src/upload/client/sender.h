@@ -27,6 +27,7 @@ class Sender final : private RangeWriter {
   Handle allocate_handle() { return ++last_handle_; }
 
   [[nodiscard]] const RangeScheduler& get_scheduler() const { return scheduler_; }
+  [[nodiscard]] bool has_opened_upload() const { return has_opened_upload_; }
   // The first upload waits for its source to check a prefix, or every working connection for a more
   // urgent client.
   [[nodiscard]] bool is_waiting_locally(TimePoint now) const;
