@@ -375,7 +375,11 @@ void ServerPool::flush_outputs(TimePoint now) {
     output.storage_wait_time = storage_wait_time_;
     output.pipeline_share = compute_session_share();
     const std::uint32_t credit = compute_open_credit();
-    if (std::exchange(session.open_credit, credit) != credit) {
+    // Among many trucks the share changes often. One that does not bind waits for another reply.
+    const bool may_wait = context_.active_truck_count >= context_.config.busy_session_count &&
+                          output.frames.empty() &&
+                          entries_.size() < std::min(session.open_credit, credit);
+    if (!may_wait && std::exchange(session.open_credit, credit) != credit) {
       append_frame(output.frames, OpenCredit{credit});
     }
   }
