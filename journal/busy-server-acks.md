@@ -12,6 +12,7 @@ They apply to a busy endpoint with at least 64 connections, so a single truck at
 - A segment that only extends the last SACK block, beyond its third segment, waits like one in order. New holes, retransmissions and PSH are still answered at once.
 - The first segments wait too. Trucks set PSH where their window needs an ACK.
 - A busy shard sends an early receipt at each doubling of the bytes.
+- A new `OpenCredit` that does not limit its truck waits for the next reply. With 4,000 trucks, the servers' records fell from 276,000 to 244,000 (one run each, in builds that also differed in the trucks' backoff).
 
 | | Before | After |
 |---|---|---|

@@ -19,6 +19,21 @@ With 11 or 39 peers, a turn of the event loop rarely has two messages for one of
 - From an interval of 8 ms, the receiving sockets clear `TCP_QUICKACK`. A write that more frames follow has `MSG_MORE`.
 - The end of a subscription waits for another frame, as the exports' reads already did.
 
+## Result
+
+Six servers and 18,000 files of 1.3 GB on six crowded vCPUs, with peers' links of that MTU; seeds 11 to 13, alternating.
+
+| | Frames, thousands | Packets, thousands | Context switches of the peer threads, thousands | Last truck, s |
+|---|---|---|---|---|
+| No common flush | 76, 87, 81 | 137, 154, 144 | 64, 83, 73 | 10.0, 12.4, 11.2 |
+| With it | 44, 52, 51 | 95, 108, 105 | 36, 50, 49 | 8.7, 14.4, 13.1 |
+| With delayed ACKs too | 47, 52, 46 | 91, 98, 89 | 40, 53, 39 | 9.6, 14.4, 10.6 |
+
+The bytes alone need 44,000 packets. The times are within that machine's noise. On 12 separate servers, the peers' outgoing packets fell from about 13,000 to 7,000 a second, in builds that also differed in
+their admission. I had expected more of this: the trucks' packets turned out to be nine tenths of all.
+
+A profile of the same load is flat. Copies take 10%, SHA-256 6%, task switches 7% and AES-GCM 4%, so nothing was tuned there. Small files' openings still travel without their data, but now share frames.
+
 ## Rejected
 
 - **The rate limit alone.** One client that waits for each reply exceeds 1,000 writes a second, and would be slowed without sharing a write. Hence the count of uploads.

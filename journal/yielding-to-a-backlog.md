@@ -17,13 +17,15 @@ after 60 s. That allowance returns at half the rate, so backlogs cover at most a
 | Repair of a write that this server missed, while both other replicas answer | Waits, also if one of the three is saturated and has a backlog of its own; each for at most 60 s |
 | Other background repair: a disk that may be empty or restored, damage, a handoff, a silent replica | Runs with 2 MiB in flight, as on a saturated server |
 
-The cost: a file's object and its webhook event come up to 60 s later, and so does a third copy. A rebooted host cannot prove that its disk is no backup, so its repair only slows down.
+The cost: a file's object and its webhook event come up to 60 s later, and so does a third copy. A skipped replica is not brought up to date meanwhile, so it has more to fetch if the other one fails. A rebooted host cannot prove that its disk is no backup, so its repair only slows down.
 
 ## Rejected
 
 - **A fixed threshold.** A fleet of slow trucks always has hundreds of busy sessions, so every export would wait.
 - **Pausing the queue.** The second and third replicas' `export_delay` would expire meanwhile, and all three would export at the end. A postponed record starts no such timer.
 - **A quarter of the disk free** as the measure of room. The first runs on separate machines had 25 GB free of 270 for 8 GB of files, and never yielded.
+- **Two copies during a backlog.** A large file went only to the entry server and the faster other replica, and the third fetched it afterwards. The last truck took 20.4 s instead of 24.6 with shared
+  buckets, and 29.9 instead of 36.7 on 12 separate servers, with 6 GB of repair left; one run each. But every such file then has two copies for up to a minute, and the loss of a zone and one more server at the peak would lose some.
 - **Saturation as a condition.** It missed the full link in all seven runs on separate machines.
 
 ## Repair without a fault

@@ -92,6 +92,24 @@ TEST_F(BacklogRepairTest, LossOfAnotherReplicaEndsTheWait) {
   EXPECT_TRUE(is_repaired());
 }
 
+TEST_F(BacklogRepairTest, SkippedReplicaFetchesItsBytesAfterTheBacklog) {
+  // Server 0 could not prove this copy redundant by itself.
+  cluster_.get_node_config().may_be_restored = true;
+  cluster_.resume_server(0);
+  cluster_.get_node_config().max_retained_bytes = 0;
+  cluster_.get_node_config().max_peer_unacknowledged_bytes = 64 * kKibibyte;
+  cluster_.resume_server(2);
+  run_backlog(5s);
+  cluster_.set_send_delay(0, 300ms);
+  const TestFile file = make_test_file("large", 4 * kMebibyte);
+  ASSERT_TRUE(cluster_.upload_file(2, file).is_completed);
+  cluster_.set_send_delay(0, 0ms);
+  run_backlog(10s);
+  EXPECT_FALSE(cluster_.find_record(0, file).copy.is_verified());
+  cluster_.run_for(10s);
+  EXPECT_TRUE(cluster_.find_record(0, file).copy.is_verified());
+}
+
 TEST_F(BacklogRepairTest, DiskThatMayHaveLostItsCopyDoesNotWait) {
   cluster_.get_node_config().may_be_restored = true;
   cluster_.wipe_server(0);
