@@ -1,5 +1,7 @@
 #include "server/cluster/core/peer_link.h"
 
+#include <cmath>
+
 namespace haul::cluster {
 namespace {
 
@@ -10,6 +12,12 @@ constexpr Duration kMaxPingInterval = 400ms;
 // After this much silence, messages are discarded instead of queued in the transport.
 constexpr Duration kDiscardSilence = 5s;
 constexpr Duration kDelayLifetime = 700ms;
+// A link is slow for the second time after a bulk frame has taken the first.
+constexpr Duration kSlowLinkDelay = 700ms;
+constexpr Duration kSlowLinkDuration = 3s;
+// The spare window holds what the link has carried in about this time.
+constexpr Duration kSpareWindowTime = 200ms;
+constexpr double kMinSpareWindowSize = 128 * kKibibyte;
 // A frame takes no further message beyond this size.
 constexpr std::size_t kFrameSize = 120 * kKibibyte;
 // In a large cluster most messages would have a frame of their own. The grid gives the delayed
@@ -150,6 +158,7 @@ bool PeerLink::handle_handshake(TimePoint now, const PeerFrame& frame) {
 
 void PeerLink::handle_acknowledgements(TimePoint now, const PeerFrame& frame) {
   const std::array numbers{frame.received_control_number, frame.received_bulk_number};
+  const std::uint64_t prior_bulk_bytes = get_unacknowledged_bytes(Channel::kBulk);
   bool has_advanced = false;
   bool is_waiting = false;
   for (std::size_t index = 0; index < kChannelCount; ++index) {
@@ -178,6 +187,27 @@ void PeerLink::handle_acknowledgements(TimePoint now, const PeerFrame& frame) {
     }
   }
   if (has_advanced || !is_waiting) silence_start_ = is_waiting ? now : kNever;
+  if (const auto byte_count = prior_bulk_bytes - get_unacknowledged_bytes(Channel::kBulk))
+    record_bulk_acknowledgement(now, byte_count);
+}
+
+void PeerLink::record_bulk_acknowledgement(TimePoint now, std::uint64_t byte_count) {
+  const ChannelState& state = session_.channels[static_cast<std::size_t>(Channel::kBulk)];
+  const bool is_window_used =
+      static_cast<double>(state.unacknowledged_bytes + byte_count) >= get_spare_window_size() / 2;
+  if (is_slow(now) ? is_window_used : state.delay > kSlowLinkDelay && now < state.delay_expiry_time)
+    session_.slow_end_time = now + kSlowLinkDuration;
+  const Duration elapsed = now - std::exchange(session_.bulk_acknowledgement_time, now);
+  session_.recent_bulk_bytes *= std::exp(-to_seconds(elapsed) / to_seconds(kSpareWindowTime));
+  session_.recent_bulk_bytes += static_cast<double>(byte_count);
+}
+
+double PeerLink::get_spare_window_size() const {
+  return std::max(session_.recent_bulk_bytes, kMinSpareWindowSize);
+}
+
+bool PeerLink::has_spare_window() const {
+  return static_cast<double>(get_unacknowledged_bytes(Channel::kBulk)) < get_spare_window_size();
 }
 
 void PeerLink::send_frames(TimePoint now, const ServerCondition& condition,

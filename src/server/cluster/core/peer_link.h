@@ -80,6 +80,10 @@ class PeerLink {
 
   // The time until a frame is acknowledged, in the slower channel. Empty without recent frames.
   [[nodiscard]] std::optional<Duration> get_delay(TimePoint now) const;
+  // Bulk frames have recently queued for long, or would without has_spare_window().
+  [[nodiscard]] bool is_slow(TimePoint now) const { return now < session_.slow_end_time; }
+  // Further bytes that no commit awaits would keep the queue of a slow link short.
+  [[nodiscard]] bool has_spare_window() const;
 
  private:
   struct SentChunks {
@@ -116,12 +120,17 @@ class PeerLink {
     std::uint64_t reset_count = 0;
     std::uint64_t received_reset_count = 0;
     std::size_t unreported_bytes = 0;  // Received since the last frame was sent.
+    double recent_bulk_bytes = 0;  // Acknowledged, and decayed until the next field.
+    TimePoint bulk_acknowledgement_time;
+    TimePoint slow_end_time = TimePoint::min();
   };
 
   void start_challenge(TimePoint now);
   // Returns true if `frame` has replaced the accepted incarnation.
   bool handle_handshake(TimePoint now, const PeerFrame& frame);
   void handle_acknowledgements(TimePoint now, const PeerFrame& frame);
+  void record_bulk_acknowledgement(TimePoint now, std::uint64_t byte_count);
+  [[nodiscard]] double get_spare_window_size() const;
   [[nodiscard]] PeerFrame make_frame(const ServerCondition& condition);
   [[nodiscard]] TimePoint get_ping_time(TimePoint now) const;
 

@@ -9,7 +9,7 @@ constexpr Duration kRepairRetryInterval = 500ms;
 
 }  // namespace
 
-bool WriteFollower::send_requests(Context& context, WriteStream& stream) {
+bool WriteFollower::send_requests(Context& context, WriteStream& stream, bool is_spare) {
   const bool takes_bytes = role_ != WriteRole::kWitness && !stream.withholds_bytes;
   if (phase_ == Phase::kUnopened && takes_bytes)
     sent_offset_ = std::max(sent_offset_, stream.window.get_start());
@@ -17,7 +17,8 @@ bool WriteFollower::send_requests(Context& context, WriteStream& stream) {
     const bool has_chunks = takes_bytes && !is_paused_ &&
                             sent_offset_ >= stream.window.get_start() &&
                             sent_offset_ < stream.window.get_end();
-    const bool has_window = has_chunks && context.has_send_window(server_, stream.channel);
+    const bool has_window = has_chunks && context.has_send_window(server_, stream.channel) &&
+                            (!is_spare || context.links.find_link(server_)->has_spare_window());
     const bool has_seal = stream.is_seal_dated && !stream.withholds_seal && !has_sent_seal_;
     const bool has_record =
         stream.chunk_record && sent_record_size_ != stream.chunk_record->hash_state.byte_count;

@@ -29,8 +29,9 @@ class WriteFollower {
       : server_(server), request_count_(request_count), role_(role) {}
 
   // Sends the opening, the chunks that the send window allows, the Seal and a requested repair.
-  // Returns false if chunks remain for lack of window.
-  bool send_requests(Context& context, WriteStream& stream);
+  // Returns false if chunks remain for lack of window. If `is_spare`, the chunks must also fit
+  // PeerLink::has_spare_window().
+  bool send_requests(Context& context, WriteStream& stream, bool is_spare);
   // Has the replica fetch what it was not sent of the first `committed_size` bytes.
   void end_subscription(Context& context, const WriteStream& stream, std::uint64_t committed_size);
   // The next status describes the replica afresh, and tells where to continue.
@@ -49,6 +50,11 @@ class WriteFollower {
   [[nodiscard]] bool is_behind(const AppendWindow& window) const {
     return phase_ == Phase::kOpen && role_ != WriteRole::kWitness &&
            sent_offset_ < window.get_start();
+  }
+  // It has been sent the bytes before `offset`, and takes the next ones.
+  [[nodiscard]] bool is_streaming_from(std::uint64_t offset) const {
+    return phase_ <= Phase::kOpen && role_ == WriteRole::kReplica && !is_paused_ &&
+           sent_offset_ >= offset;
   }
   // It has failed to fetch what it was last asked to fetch urgently.
   [[nodiscard]] bool is_stalled() const { return is_stalled_; }

@@ -16,6 +16,8 @@ constexpr std::uint64_t kMaxControlFileSize = 256 * kKibibyte;
 constexpr Duration kRecoveryInterval = 150ms;
 // After this long without progress, the truck sends again what no answering replica holds.
 constexpr Duration kWriteBackTimeout = 3s;
+// After this long without progress, no replica counts as spare.
+constexpr Duration kSpareFollowerTimeout = 2s;
 // After this long without a quorum, an agent is asked for an attempt that can commit early.
 constexpr Duration kNewEpochDelay = 1s;
 // After this long with a quorum but without a proof for its stored id, an agent takes a new id.
@@ -117,19 +119,43 @@ void WriteOperation::send_changes() {
   date_seal();
   if (staged_ || is_backfilling_) apply_statuses();
   is_changed_ = false;
+  bool has_spare_chunks = false;
   for (WriteFollower& follower : followers_) {
-    if (!follower.send_requests(context_, stream_)) {
+    const bool is_follower_spare = is_spare(follower);
+    if (follower.send_requests(context_, stream_, is_follower_spare)) continue;
+    has_spare_chunks |= is_follower_spare;
+    if (!is_follower_spare)
       resources_.blocked_operations[{follower.get_server(), stream_.channel}].insert(get_id());
-    }
   }
   trim_window();
   if (phase_ == Phase::kDraining && stream_.window.get_start() == stream_.window.get_end()) {
     return end_operation();
   }
-  if (is_waiting() || (staged_ && staged_->awaits_archive()))
+  if (is_waiting() || has_spare_chunks || (staged_ && staged_->awaits_archive()))
     return advance_timer(kRecoveryInterval);
   const TimePoint cut_time = staged_ ? staged_->get_next_cut_time() : kNever;
   cut_time == kNever ? stop_timer() : advance_timer(cut_time - context_.now);
+}
+
+// Third copies would otherwise queue for seconds before the bytes of those writes that need the
+// link.
+bool WriteOperation::is_spare(const WriteFollower& follower) const {
+  const PeerLink* link = context_.links.find_link(follower.get_server());
+  if (link == nullptr || !link->is_slow(context_.now) || stream_.channel != Channel::kBulk ||
+      needs_all_followers_ || staged_ || is_backfilling_) {
+    return false;
+  }
+  if (phase_ == Phase::kDraining) return true;
+  const auto can_commit = [&](const WriteFollower& other) {
+    const PeerLink* other_link = context_.links.find_link(other.get_server());
+    const bool is_faster = other_link == nullptr || !other_link->is_slow(context_.now) ||
+                           other_link->get_delay(context_.now) < link->get_delay(context_.now) ||
+                           !follower.is_streaming_from(committed_offset_);
+    return &other != &follower && is_faster && !context_.is_silent(other.get_server()) &&
+           other.is_streaming_from(committed_offset_);
+  };
+  return static_cast<std::size_t>(std::ranges::count_if(followers_, can_commit)) >=
+         get_quorum_size(followers_.size());
 }
 
 void WriteOperation::trim_window() {
@@ -487,6 +513,7 @@ void WriteOperation::handle_timeout() {
   if (waiting_time < kRecoveryInterval) return;
   const Duration timeout = context_.config.operation_timeout;
   if (phase_ == Phase::kDraining) return waiting_time < timeout ? void() : end_operation();
+  needs_all_followers_ |= waiting_time >= kSpareFollowerTimeout;
   if (waiting_time >= kNewEpochDelay && needs_new_epoch()) return request_new_epoch();
 
   const std::size_t quorum_size = get_quorum_size(followers_.size());

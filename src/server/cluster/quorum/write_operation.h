@@ -71,6 +71,8 @@ class WriteOperation final : public Operation {
   [[nodiscard]] bool needs_new_epoch() const;
   void request_new_epoch();
   void recover_followers();
+  // The follower's link is slow, and the other replicas can commit without it.
+  [[nodiscard]] bool is_spare(const WriteFollower& follower) const;
   void trim_window();
   // True if the truck waits for the replicas, not the reverse.
   [[nodiscard]] bool is_waiting() const;
@@ -106,6 +108,7 @@ class WriteOperation final : public Operation {
   std::uint64_t committed_offset_ = 0;
   std::uint64_t restored_size_ = 0;  // The highest that report_restore_progress() has sent.
   bool is_changed_ = false;
+  bool needs_all_followers_ = false;  // A commit has been late.
   bool is_superseded_ = false;  // Other writers have supplied all bytes up to the Seal.
   MapCheck map_check_ = MapCheck::kIdle;
   std::optional<TimePoint> id_check_time_;  // When two replicas could first commit a stored id.

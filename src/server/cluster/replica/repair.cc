@@ -10,6 +10,7 @@ constexpr std::size_t kMaxPendingCount = 32768;
 constexpr std::array<std::uint64_t, 2> kMaxRunningBytes{16 * kMebibyte, 32 * kMebibyte};
 // For background repair, while it would take its capacity from uploads.
 constexpr std::uint64_t kMaxYieldingBytes = 2 * kMebibyte;
+constexpr Duration kTargetStepDuration = 300ms;
 constexpr std::uint64_t kMinStepBytes = 512 * kKibibyte;
 constexpr Duration kRepairDelay = 1s;
 constexpr ExponentialBackoff kRepairBackoff{.first_delay = 50ms, .max_delay = 6400ms};
@@ -105,7 +106,9 @@ TimePoint RepairQueue::get_start_time(bool is_urgent) const {
   const ServerHealth& health = context_.condition.health;
   const bool yields = !is_urgent && (context_.backlog.has_backlog() ||
                                      (health.busy_session_count > 0 && health.is_saturated()));
-  const std::uint64_t max_bytes = std::min(yields ? kMaxYieldingBytes : kMaxRunningBytes[is_urgent],
+  const std::uint64_t window_size =
+      is_urgent ? kMaxRunningBytes[true] : std::max(background_window_size_, kMaxYieldingBytes);
+  const std::uint64_t max_bytes = std::min(yields ? kMaxYieldingBytes : window_size,
                                            context_.config.max_replica_buffered_bytes / 2);
   if (!context_.placement || queue.waiting.empty() ||
       queue.running_count * std::max(step_bytes_, kMinStepBytes) >= max_bytes) {
@@ -175,13 +178,30 @@ void RepairQueue::run_step(Position repair) {
     state.attempt = std::make_shared<RepairAttempt>(context_, copies_, repair->first);
   WaitQueue& queue = queues_[state.is_urgent];
   ++queue.running_count;
-  state.attempt->run_step(state.size, select_source_policy(state),
-                          [this, repair, &queue](const Expected<RepairAttempt::Step>& step) {
-                            --queue.running_count;
-                            repair->second.is_running = false;
-                            if (step) return handle_step(repair, *step);
-                            handle_failure(repair, step.error());
-                          });
+  state.attempt->run_step(
+      state.size, select_source_policy(state),
+      [this, repair, &queue, start_time = context_.now](const Expected<RepairAttempt::Step>& step) {
+        --queue.running_count;
+        adjust_background_window(context_.now - start_time, step ? step->fetched_bytes : 0);
+        repair->second.is_running = false;
+        if (step) return handle_step(repair, *step);
+        handle_failure(repair, step.error());
+      });
+}
+
+// On a slow link, the appends of other servers' trucks would wait for seconds behind the reads.
+void RepairQueue::adjust_background_window(Duration step_duration, std::uint64_t fetched_bytes) {
+  const auto has_waiting_trucks = [this](const ServerEntry& server) {
+    const PeerLink* link = context_.links.find_link(compute_server_id(server.name));
+    const ServerCondition& condition = link != nullptr ? link->get_condition() : context_.condition;
+    return condition.health.backlog_session_count > 0;
+  };
+  const bool is_delaying =
+      step_duration > kTargetStepDuration &&
+      std::ranges::any_of(context_.placement->get_map().servers, has_waiting_trucks);
+  const std::uint64_t size = std::max(background_window_size_, kMaxYieldingBytes);
+  background_window_size_ = is_delaying ? size - std::min(size, fetched_bytes)
+                                        : std::min(size + fetched_bytes, kMaxRunningBytes[false]);
 }
 
 void RepairQueue::handle_step(Position repair, const RepairAttempt::Step& step) {
