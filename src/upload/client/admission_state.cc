@@ -8,6 +8,9 @@ namespace haul::upload {
 namespace {
 
 constexpr Duration kHeartbeatInterval = 4s;
+// For a pool that sends to a busy server.
+constexpr Duration kBacklogReportInterval = 2s;
+constexpr std::uint64_t kMinReportedBacklogSize = 4 * kMebibyte;
 
 }  // namespace
 
@@ -27,10 +30,20 @@ void AdmissionState::update_state(TimePoint now, const ConnectionPool& pool,
   heartbeat_time_ = must_wait ? std::min(heartbeat_time_, now + kHeartbeatInterval) : kNever;
 }
 
-void AdmissionState::send_heartbeats(TimePoint now, const ConnectionPool& pool) {
-  if (now < heartbeat_time_) return;
-  heartbeat_time_ = now + kHeartbeatInterval;
-  for (Connection* connection : pool.get_connections()) connection->queue_message(Heartbeat{});
+void AdmissionState::send_heartbeats(TimePoint now, const ConnectionPool& pool,
+                                     const UploadQueue& queue) {
+  if (now < (is_waiting() ? heartbeat_time_ : backlog_report_time_)) return;
+  backlog_report_time_ = now + kBacklogReportInterval;
+  if (is_waiting()) heartbeat_time_ = now + kHeartbeatInterval;
+  ClientStatus status;
+  queue.summarize(status);
+  const std::uint64_t backlog_size = status.queued_bytes - status.sent_bytes;
+  for (Connection* connection : pool.get_connections()) {
+    if (is_waiting() ||
+        (backlog_size >= kMinReportedBacklogSize && connection->get_state(now).is_server_busy)) {
+      connection->queue_message(Heartbeat{backlog_size});
+    }
+  }
 }
 
 void AdmissionState::describe_links(PoolStatus& status) const {

@@ -10,8 +10,8 @@ class AdmissionState {
  public:
   // Call it after a change of the pool's connections or of the queue.
   void update_state(TimePoint now, const ConnectionPool& pool, const UploadQueue& queue);
-  // While it waits, their answers show that the server is alive.
-  void send_heartbeats(TimePoint now, const ConnectionPool& pool);
+  // While it waits, their answers show that the server is alive. They also report a large backlog.
+  void send_heartbeats(TimePoint now, const ConnectionPool& pool, const UploadQueue& queue);
   void describe_links(PoolStatus& status) const;
 
   // See Admission.
@@ -23,6 +23,7 @@ class AdmissionState {
  private:
   std::uint32_t min_priority_ = 0;
   TimePoint heartbeat_time_ = kNever;
+  TimePoint backlog_report_time_;
 };
 
 }  // namespace haul::upload

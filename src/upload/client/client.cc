@@ -243,7 +243,7 @@ class Client::Implementation final : private Task, private mptcp::StreamObserver
       pending.reservation.send_request(now, pool_, [this] { return sender_.allocate_handle(); });
     }
     update_admission(now);
-    admission_.send_heartbeats(now, pool_);
+    admission_.send_heartbeats(now, pool_, queue_);
     LinkClaims& claims = driver_.get_link_claims();
     absl::InlinedVector<ConnectionState, 4> states;
     LinkClaims::Interfaces interface_ids;

@@ -124,7 +124,8 @@ struct Close {
 
 // Answered by Progress, after the server has checked the certificate again.
 struct Heartbeat {
-  HAUL_FIELDS()
+  std::optional<std::uint64_t> backlog_size;  // The bytes that the pool has yet to send.
+  HAUL_FIELDS(backlog_size)
 };
 
 // Ends the effect of Data::is_bulk. It is alone in its TLS record, so that the server can recognize

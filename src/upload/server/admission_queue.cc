@@ -1,6 +1,7 @@
 #include "upload/server/admission_queue.h"
 
 #include <algorithm>
+#include <span>
 #include <vector>
 
 namespace haul::upload {
@@ -12,6 +13,12 @@ constexpr std::uint32_t kOverdueNewcomerPeriod = 8;
 // A truck sends a small file with its Open, so a wait would only repeat the bytes. The links' limit
 // therefore applies only to a pool that has kept sending such files for this long.
 constexpr Duration kFirstSmallSliceDuration = 8s;
+// A favored pool has this many times the mean backlog. Such pools get about one in the second
+// number of slots.
+constexpr double kFavoredBacklogRatio = 3;
+constexpr std::size_t kFavoredDivisor = 3;
+constexpr double kMinBacklogEstimate = kMebibyte;  // Small backlogs are not reported.
+constexpr Duration kFavoredSelectionInterval = 1s;
 // The links' limit preempts at most this fraction of the admitted pools in one interval.
 constexpr std::ptrdiff_t kExcessDivisor = 20;
 
@@ -57,6 +64,8 @@ void AdmissionQueue::remove_member(Member& member) {
   end_bypass(member);
   set_linger_end_time(member, kNever);
   update_admitted_counts(member, -1);
+  member.is_favored_ = false;
+  member.backlog_size_ = 0;
   member.priority_.reset();
   const Member::State state = std::exchange(member.state_, Member::State::kAbsent);
   if (state == Member::State::kWaiting) dequeue_member(member);
@@ -77,13 +86,15 @@ PoolCounts AdmissionQueue::get_pool_counts() const {
 }
 
 std::ptrdiff_t AdmissionQueue::count_free_link_slots(bool is_small) const {
-  return is_small ? static_cast<std::ptrdiff_t>(link_limits_.small_count - small_count_)
+  return is_small ? static_cast<std::ptrdiff_t>(
+                        link_limits_.small_count -
+                        (small_count_ - std::min(small_count_, exempt_small_count_)))
                   : static_cast<std::ptrdiff_t>(link_limits_.bulk_count - bulk_count_);
 }
 
 void AdmissionQueue::update_admitted_counts(const Member& member, int change) {
   if (member.state_ == Member::State::kAdmitted && member.priority_)
-    (member.is_small_ ? small_count_ : bulk_count_) += change;
+    member.is_small_ ? small_count_ += change : bulk_count_ += change * member.get_slot_count();
 }
 
 void AdmissionQueue::admit_member(TimePoint now, Member& member) {
@@ -120,6 +131,7 @@ AdmissionQueue::NewcomerRank AdmissionQueue::get_newcomer_rank(const Member& mem
 void AdmissionQueue::preempt_member(TimePoint now, Member& member) {
   ++preemption_count_;
   update_admitted_counts(member, -1);
+  member.is_favored_ = false;
   admitted_.erase({member.slice_start_time_, member.sequence_});
   if (now - member.slice_start_time_ >= kMinSliceDuration) {
     member.queue_time_ = kNever;
@@ -221,6 +233,7 @@ void AdmissionQueue::end_time_slices(TimePoint now) {
   const bool are_links_full =
       link_limits_.is_saturated ||
       (!waiting_.empty() && waiting_.begin()->first.first <= now - kMinSliceDuration);
+  exempt_small_count_ = 0;
   if (!is_thread_full && !are_links_full) return;
 
   const Duration elapsed = std::min(now - interval_start_time_, 2 * AdmissionLimit::kInterval);
@@ -229,6 +242,10 @@ void AdmissionQueue::end_time_slices(TimePoint now) {
   due_admission_count_ = std::min({due_admission_count_ + round_share, 2 * round_share + 1,
                                    static_cast<double>(waiting_count)});
   if (are_links_full) {
+    if (now >= selection_time_ + kFavoredSelectionInterval) select_favored_members(now);
+    exempt_small_count_ = std::ranges::count_if(admitted_, [now](const auto& entry) {
+      return entry.second->priority_ && entry.second->is_small_ && is_exempt(now, *entry.second);
+    });
     const bool is_oldest_small = !waiting_.empty() && waiting_.begin()->second->is_small_;
     const auto due_count = static_cast<std::ptrdiff_t>(due_admission_count_);
     free_link_slots(now, is_oldest_small, due_count);
@@ -242,6 +259,48 @@ void AdmissionQueue::end_time_slices(TimePoint now) {
   }
 }
 
+void AdmissionQueue::select_favored_members(TimePoint now) {
+  selection_time_ = now;
+  std::vector<Member*> members;
+  double total_size = 0;
+  for (const auto* group : {&admitted_, &waiting_}) {
+    for (const auto& [position, member] : *group) {
+      set_favored(*member, false);
+      if (!member->priority_ || (member->is_small_ && member->backlog_size_ == 0)) continue;
+      members.push_back(member);
+      total_size += std::max(static_cast<double>(member->backlog_size_), kMinBacklogEstimate);
+    }
+  }
+  const double min_size =
+      total_size * kFavoredBacklogRatio / std::max(static_cast<double>(members.size()), 1.0);
+  const std::size_t count =
+      std::min(members.size(), (link_limits_.bulk_count / kFavoredSlotCount + 1) / kFavoredDivisor);
+  std::ranges::partial_sort(
+      members, members.begin() + static_cast<std::ptrdiff_t>(count), std::greater(),
+      [](const Member* member) { return std::pair(member->backlog_size_, member->sequence_); });
+  for (Member* member : std::span(members).first(count)) {
+    if (static_cast<double>(member->backlog_size_) < min_size) return;
+    if (member->state_ == Member::State::kWaiting) {
+      if (get_sending_count() >= get_pool_limit()) continue;
+      admit_member(now, *member);
+    }
+    member->has_bulk_slice_ = true;
+    set_favored(*member, true);
+  }
+}
+
+void AdmissionQueue::set_favored(Member& member, bool is_favored) {
+  update_admitted_counts(member, -1);
+  member.is_favored_ = is_favored;
+  update_admitted_counts(member, 1);
+}
+
+// From the links' limit.
+bool AdmissionQueue::is_exempt(TimePoint now, const Member& member) {
+  return member.is_favored_ || (member.is_small_ && member.is_first_slice_ &&
+                                now - member.slice_start_time_ < kFirstSmallSliceDuration);
+}
+
 // Their shares already bound the bytes of the members beyond the limit, so those leave gradually.
 void AdmissionQueue::free_link_slots(TimePoint now, bool is_small, std::ptrdiff_t slot_count) {
   const std::ptrdiff_t count = std::min(slot_count - count_free_link_slots(is_small),
@@ -251,9 +310,8 @@ void AdmissionQueue::free_link_slots(TimePoint now, bool is_small, std::ptrdiff_
                                        now - entry->first.first >= kMinSliceDuration;
        ++entry) {
     Member* member = entry->second;
-    const bool is_exempt = is_small && member->is_first_slice_ &&
-                           now - member->slice_start_time_ < kFirstSmallSliceDuration;
-    if (member->priority_ && member->is_small_ == is_small && !is_exempt) members.push_back(member);
+    if (member->priority_ && member->is_small_ == is_small && !is_exempt(now, *member))
+      members.push_back(member);
   }
   for (Member* member : members) preempt_member(now, *member);
 }

@@ -23,6 +23,9 @@ class AdmissionQueue {
   // While others wait, a pool keeps its slice or its position for this long after its last upload,
   // since the next one opens a round trip later.
   static constexpr Duration kLingerDuration = 1500ms;
+  // The few pools with by far the largest backlogs would otherwise finish long after the others.
+  // They keep this many slots each, beyond their slices.
+  static constexpr std::size_t kFavoredSlotCount = 4;
 
   // Remove it before it is destroyed.
   class Member {
@@ -31,6 +34,11 @@ class AdmissionQueue {
     [[nodiscard]] std::uint32_t get_min_priority() const;
     // As last passed to set_demand().
     [[nodiscard]] std::optional<Priority> get_priority() const { return priority_; }
+    // As many shares, and slots of the links' limit, belong to it.
+    [[nodiscard]] std::size_t get_slot_count() const { return is_favored_ ? kFavoredSlotCount : 1; }
+    // The bytes that its truck has yet to send; 0 if unknown.
+    [[nodiscard]] std::uint64_t get_backlog_size() const { return backlog_size_; }
+    void set_backlog_size(std::uint64_t size) { backlog_size_ = size; }
 
    protected:
     ~Member() = default;
@@ -42,7 +50,8 @@ class AdmissionQueue {
     // get_min_priority() may have changed. Must not call the queue.
     virtual void handle_admission_change() = 0;
 
-    std::uint64_t sequence_ = 0;     // Unique, once it has had a demand.
+    std::uint64_t sequence_ = 0;  // Unique, once it has had a demand.
+    std::uint64_t backlog_size_ = 0;
     TimePoint slice_start_time_;     // Orders admitted_.
     TimePoint queue_time_ = kNever;  // Orders waiting_; kept until it has used a slice.
     TimePoint slice_end_time_ = TimePoint::min();  // Of its last slice.
@@ -53,6 +62,7 @@ class AdmissionQueue {
     bool is_small_ = false;        // It has only small uploads.
     bool has_bulk_slice_ = false;  // In this slice it may have large ones.
     bool is_first_slice_ = false;  // It was admitted as a newcomer.
+    bool is_favored_ = false;      // Only while it is admitted.
   };
 
   // The thread's CPU time never limits the admitted pools to fewer than `min_pool_count`.
@@ -98,6 +108,9 @@ class AdmissionQueue {
   void end_bypass(Member& member);
   void set_linger_end_time(Member& member, TimePoint time);
   void end_time_slices(TimePoint now);
+  void select_favored_members(TimePoint now);
+  void set_favored(Member& member, bool is_favored);
+  [[nodiscard]] static bool is_exempt(TimePoint now, const Member& member);
   void free_link_slots(TimePoint now, bool is_small, std::ptrdiff_t slot_count);
   static NewcomerRank get_newcomer_rank(const Member& member);
   static BypassRank get_bypass_rank(const Member& member);
@@ -108,6 +121,8 @@ class AdmissionQueue {
   // Of the admitted members that have an upload.
   std::size_t bulk_count_ = 0;
   std::size_t small_count_ = 0;
+  std::size_t exempt_small_count_ = 0;              // Among the latter, as of the last interval.
+  TimePoint selection_time_;                        // Of the favored members.
   absl::btree_map<Position, Member*> admitted_;     // By the start of their slices.
   absl::btree_map<Position, Member*> waiting_;      // In the order of admission.
   absl::btree_map<BypassRank, Member*> bypassing_;  // A subset of waiting_.

@@ -152,6 +152,36 @@ TEST_F(AdmissionQueueTest, TheLinksLimitsStarveNeitherKindOfPool) {
   EXPECT_LT(longest_wait_, 40s);
 }
 
+TEST_F(AdmissionQueueTest, TheLargestBacklogsKeepAThirdOfTheSlots) {
+  queue_.set_link_limits({.bulk_count = 24, .small_count = 100, .is_saturated = true});
+  add_pools(100);
+  for (Pool& pool : pools_) pool.set_backlog_size(2 * kMebibyte);
+  for (const std::size_t index : {97, 98, 99}) pools_[index].set_backlog_size(index * kMebibyte);
+  run_for(2s);
+  for (int second = 0; second < 60; ++second) {
+    run_for(1s);
+    ASSERT_TRUE(pools_[98].is_admitted() && pools_[99].is_admitted()) << second;
+  }
+  EXPECT_EQ(count_pools(0), 24U - 2 * (AdmissionQueue::kFavoredSlotCount - 1));
+  EXPECT_LT(longest_wait_, 20s);
+}
+
+TEST_F(AdmissionQueueTest, SmallNewcomersDoNotBlockTheQueue) {
+  queue_.set_link_limits({.bulk_count = 4, .small_count = 8, .is_saturated = true});
+  add_pools(20, 0, /*is_file_small=*/true);
+  add_pools(10);
+  for (int second = 0; second < 60; ++second) {
+    if (second > 0) {
+      for (std::size_t index = 1; index <= 10; ++index)
+        queue_.remove_member(pools_[pools_.size() - index]);
+      pools_.resize(pools_.size() - 10);
+    }
+    add_pools(10, 0, /*is_file_small=*/true);
+    run_for(1s);
+  }
+  EXPECT_LT(longest_wait_, 20s);
+}
+
 TEST_F(AdmissionQueueTest, APoolKeepsItsPositionWithoutAnUpload) {
   queue_.set_max_pool_count(1);
   add_pools(2);

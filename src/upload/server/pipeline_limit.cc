@@ -31,6 +31,7 @@ constexpr double kMinPoolShare = 16 * kKibibyte;  // One TLS record.
 constexpr double kUsefulPoolShare = 512 * kKibibyte;
 // The shares end above this size.
 constexpr double kMaxPoolShare = 4 * kMebibyte;
+constexpr double kMaxSessionShare = 256 * kMebibyte;  // Several of them fit into 32 bits.
 constexpr double kMinPoolLimit = 4;
 // Pools leave later than the limit falls, so it stays above this fraction of those that send.
 constexpr double kMinLimitFraction = 0.7;
@@ -76,15 +77,16 @@ double PipelineLimit::compute_sending_load() const {
          static_cast<double>(counts_.small_count) / kSmallPoolsPerBulkPool;
 }
 
-double PipelineLimit::compute_min_total_size() const {
-  return std::max(links_.get_release_rate() * to_seconds(kMinPipelineDuration),
-                  kMinPoolLimit * kMinPoolShare);
+double PipelineLimit::compute_bulk_size() const {
+  return total_size_.value_or(0) - kSmallPoolShare * static_cast<double>(counts_.small_count);
 }
 
 void PipelineLimit::adjust_total_size(Duration elapsed, double factor) {
   const double increase =
       kAdditiveIncrease * static_cast<double>(counts_.bulk_count) * to_seconds(elapsed);
-  total_size_ = std::max(total_size_.value_or(0) * factor + increase, compute_min_total_size());
+  total_size_ = std::max({total_size_.value_or(0) * factor + increase,
+                          links_.get_release_rate() * to_seconds(kMinPipelineDuration),
+                          kMinPoolLimit * kMinPoolShare});
   if (total_size_ >= kMaxPoolShare * static_cast<double>(counts_.get_total())) total_size_.reset();
 }
 
@@ -97,7 +99,9 @@ void PipelineLimit::adjust_pool_limit(double factor) {
     return;
   }
   // While the pools use up their shares, an increase goes to those.
-  if (factor < 1 || *total_size_ > 2 * compute_min_total_size())
+  const double used_size = std::max(links_.get_input_rate(), links_.get_release_rate()) *
+                           to_seconds(kMinPipelineDuration);
+  if (factor < 1 || compute_bulk_size() > 2 * used_size)
     pool_limit_ = std::max(pool_limit_ * factor, kMinLimitFraction * load);
   pool_limit_ = std::min(std::max(pool_limit_, *total_size_ / kUsefulPoolShare), max_limit);
   // Smaller shares keep a round short, as far as they can.
@@ -109,10 +113,8 @@ void PipelineLimit::adjust_pool_limit(double factor) {
 std::optional<std::uint64_t> PipelineLimit::get_pool_share() const {
   if (!total_size_) return std::nullopt;
   const auto pool_count = static_cast<double>(std::max<std::size_t>(counts_.bulk_count, 1));
-  const double bulk_size =
-      *total_size_ - kSmallPoolShare * static_cast<double>(counts_.small_count);
   return static_cast<std::uint64_t>(
-      std::clamp<double>(bulk_size / pool_count, kMinPoolShare, kGibibyte));
+      std::clamp<double>(compute_bulk_size() / pool_count, kMinPoolShare, kMaxSessionShare));
 }
 
 LinkLimits PipelineLimit::get_link_limits() const {

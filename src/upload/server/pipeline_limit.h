@@ -14,7 +14,7 @@ namespace haul::upload {
 
 // A small pool has only small uploads, and a bulk pool has a larger one.
 struct PoolCounts {
-  std::size_t bulk_count = 0;   // That send.
+  std::size_t bulk_count = 0;   // That send, with AdmissionQueue::Member::get_slot_count() each.
   std::size_t small_count = 0;  // Likewise.
   std::size_t waiting_count = 0;
 
@@ -50,7 +50,7 @@ class PipelineLimit {
  private:
   // In bulk pools.
   [[nodiscard]] double compute_sending_load() const;
-  [[nodiscard]] double compute_min_total_size() const;
+  [[nodiscard]] double compute_bulk_size() const;
   [[nodiscard]] bool is_saturated() const;
   void adjust_total_size(Duration elapsed, double factor);
   void adjust_pool_limit(double factor);

@@ -50,6 +50,7 @@ void ServerPool::handle_message(TimePoint now, SessionId id, const Payload& payl
   if (charges_.empty() || charges_.back().session_id != id) charges_.push_back({id});
   charges_.back().byte_count += size;
   charged_bytes_ += size;
+  set_backlog_size(get_backlog_size() - std::min(get_backlog_size(), size));
 
   Entry* entry = find_entry(payload.handle);
   if (entry == nullptr && deferred_opens_.has_handle(payload.handle)) {
@@ -133,6 +134,10 @@ void ServerPool::handle_message(TimePoint, SessionId, const Close& close) {
   if (!deferred_opens_.has_handle(close.handle)) return;
   deferred_opens_.remove_handle(close.handle);
   record_closed_handle(close.handle);
+}
+
+void ServerPool::handle_message(TimePoint, SessionId, const Heartbeat& heartbeat) {
+  set_backlog_size(heartbeat.backlog_size.value_or(0));
 }
 
 void ServerPool::handle_reply(TimePoint now, const ingest::IngestReply& reply) {

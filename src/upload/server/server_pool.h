@@ -79,6 +79,7 @@ class ServerPool final : public std::enable_shared_from_this<ServerPool>,
   void handle_message(TimePoint now, SessionId id, const Attach& attach);
   void handle_message(TimePoint now, SessionId id, const SealUpload& seal);
   void handle_message(TimePoint now, SessionId id, const Close& close);
+  void handle_message(TimePoint now, SessionId id, const Heartbeat& heartbeat);
   // Precondition: the writer is in the context, and belongs to this pool.
   void handle_reply(TimePoint now, const ingest::IngestReply& reply);
 

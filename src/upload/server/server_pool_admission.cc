@@ -100,7 +100,7 @@ void ServerPool::apply_admission(TimePoint now) {
 std::optional<std::uint32_t> ServerPool::compute_session_share() const {
   const std::optional<std::uint64_t> pool_share = context_.pipeline.get_pool_share();
   if (!pool_share) return std::nullopt;
-  std::uint64_t share = *pool_share / sessions_.size();
+  std::uint64_t share = *pool_share * get_slot_count() / sessions_.size();
   for (const auto& [handle, entry] : entries_) {
     const std::uint64_t size = entry->upload.get_expected_size();
     if (entry->priority > 0)

@@ -294,6 +294,7 @@ Expected<> ServerSession::handle_message(TimePoint now, ClientMessage message, I
     } else if constexpr (std::same_as<Body, Heartbeat>) {
       if (shard_.hooks.handle_heartbeat) shard_.hooks.handle_heartbeat(tls_.get_peer().name);
       if (documents_) documents_->compare_stamp(std::nullopt, output_);
+      if (body.backlog_size) inputs.push_back({id_, body});
       is_progress_due_ = true;
       return check_peer();
     } else if constexpr (!std::same_as<Body, UnknownAlternative> &&

@@ -40,7 +40,7 @@ struct SessionEnd {
 struct SessionInput {
   SessionId session_id = 0;
   std::variant<SessionStart, Payload, ReserveOrdinal, Open, AssignOrdinal, Attach, SealUpload,
-               Close, AbandonConnection, SessionEnd>
+               Close, Heartbeat, AbandonConnection, SessionEnd>
       body;
 };
 
