@@ -120,7 +120,7 @@ class PeerLink {
     std::uint64_t reset_count = 0;
     std::uint64_t received_reset_count = 0;
     std::size_t unreported_bytes = 0;  // Received since the last frame was sent.
-    double recent_bulk_bytes = 0;  // Acknowledged, and decayed until the next field.
+    double recent_bulk_bytes = 0;      // Acknowledged, and decayed until the next field.
     TimePoint bulk_acknowledgement_time;
     TimePoint slow_end_time = TimePoint::min();
   };

@@ -109,7 +109,7 @@ class WriteOperation final : public Operation {
   std::uint64_t restored_size_ = 0;  // The highest that report_restore_progress() has sent.
   bool is_changed_ = false;
   bool needs_all_followers_ = false;  // A commit has been late.
-  bool is_superseded_ = false;  // Other writers have supplied all bytes up to the Seal.
+  bool is_superseded_ = false;        // Other writers have supplied all bytes up to the Seal.
   MapCheck map_check_ = MapCheck::kIdle;
   std::optional<TimePoint> id_check_time_;  // When two replicas could first commit a stored id.
   TimePoint progress_time_;
