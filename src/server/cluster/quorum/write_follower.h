@@ -51,9 +51,9 @@ class WriteFollower {
     return phase_ == Phase::kOpen && role_ != WriteRole::kWitness &&
            sent_offset_ < window.get_start();
   }
-  // It has been sent the bytes before `offset`, and takes the next ones.
+  // It has been sent the bytes before `offset`, and has refused none.
   [[nodiscard]] bool is_streaming_from(std::uint64_t offset) const {
-    return phase_ <= Phase::kOpen && role_ == WriteRole::kReplica && !is_paused_ &&
+    return phase_ != Phase::kRefusing && role_ == WriteRole::kReplica && !is_paused_ &&
            sent_offset_ >= offset;
   }
   // It has failed to fetch what it was last asked to fetch urgently.
