@@ -21,6 +21,7 @@ constexpr double kDelayedSurplus = 0.25;
 // Moves end at this bound, so the other server does not return the sessions.
 constexpr double kBacklogRatio = 1.5;
 constexpr double kBacklogMargin = 3;
+constexpr std::uint32_t kMinQueueLength = 16;
 constexpr double kShortBacklogRatio = 8;
 constexpr std::uint64_t kRateOffset = 100'000;  // So that small rates have no large ratio.
 
@@ -31,6 +32,9 @@ bool has_longer_delay(const ServerHealth& server, const ServerHealth& other) {
 
 // A delay that its greater number of sessions explains calls only for balancing.
 bool has_degraded_delay(const ServerHealth& server, const ServerHealth& other) {
+  // Both then fill their links by turns, and the backlogs show which one is slower.
+  if (other.backlog_session_count >= std::max(kMinQueueLength, server.backlog_session_count / 2))
+    return false;
   const double load_ratio = static_cast<double>(server.busy_session_count + kSessionCountOffset) /
                             (other.busy_session_count + kSessionCountOffset);
   const std::uint32_t margin_us =
