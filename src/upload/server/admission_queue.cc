@@ -12,7 +12,7 @@ namespace {
 constexpr std::uint32_t kOverdueNewcomerPeriod = 8;
 // A truck sends a small file with its Open, so a wait would only repeat the bytes. The links' limit
 // therefore applies only to a pool that has kept sending such files for this long.
-constexpr Duration kFirstSmallSliceDuration = 8s;
+constexpr Duration kLongSliceDuration = 8s;
 // A favored pool has this many times the mean backlog. Such pools get about one in the second
 // number of slots.
 constexpr double kFavoredBacklogRatio = 3;
@@ -297,8 +297,10 @@ void AdmissionQueue::set_favored(Member& member, bool is_favored) {
 
 // From the links' limit.
 bool AdmissionQueue::is_exempt(TimePoint now, const Member& member) {
-  return member.is_favored_ || (member.is_small_ && member.is_first_slice_ &&
-                                now - member.slice_start_time_ < kFirstSmallSliceDuration);
+  const bool needs_long_slice =
+      member.is_awaiting_commit_ || (member.is_small_ && member.is_first_slice_);
+  return member.is_favored_ ||
+         (needs_long_slice && now - member.slice_start_time_ < kLongSliceDuration);
 }
 
 // Their shares already bound the bytes of the members beyond the limit, so those leave gradually.

@@ -39,6 +39,8 @@ class AdmissionQueue {
     // The bytes that its truck has yet to send; 0 if unknown.
     [[nodiscard]] std::uint64_t get_backlog_size() const { return backlog_size_; }
     void set_backlog_size(std::uint64_t size) { backlog_size_ = size; }
+    // Its slice has saved nothing yet, so the links' limit lets it last longer.
+    void set_awaiting_commit(bool is_awaiting) { is_awaiting_commit_ = is_awaiting; }
 
    protected:
     ~Member() = default;
@@ -62,7 +64,8 @@ class AdmissionQueue {
     bool is_small_ = false;        // It has only small uploads.
     bool has_bulk_slice_ = false;  // In this slice it may have large ones.
     bool is_first_slice_ = false;  // It was admitted as a newcomer.
-    bool is_favored_ = false;      // Only while it is admitted.
+    bool is_awaiting_commit_ = false;
+    bool is_favored_ = false;  // Only while it is admitted.
   };
 
   // The thread's CPU time never limits the admitted pools to fewer than `min_pool_count`.

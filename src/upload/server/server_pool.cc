@@ -169,6 +169,8 @@ void ServerPool::handle_reply(TimePoint now, const ingest::IngestReply& reply) {
     return;
   }
   const UploadReply message = entry.upload.handle_reply(reply, context_.requests);
+  if (std::holds_alternative<Committed>(message) || std::holds_alternative<Completed>(message))
+    set_awaiting_commit(false);
   if (!std::holds_alternative<ingest::OpenedReply>(reply.body) &&
       !std::holds_alternative<ingest::CommittedReply>(reply.body)) {
     end_writer(entry, false);

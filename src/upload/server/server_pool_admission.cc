@@ -11,6 +11,8 @@ namespace {
 constexpr Duration kDrainIdleTimeout = 1s;
 // For a truck that keeps sending.
 constexpr Duration kDrainTimeout = 5s;
+// A small share delays the bytes that a truck has written before the end of its slice.
+constexpr Duration kThrottledDrainTimeout = 20s;
 
 Failed make_wait_request(Handle handle) {
   return {handle, ErrorCause::kOverloaded,
@@ -74,6 +76,7 @@ void ServerPool::apply_admission(TimePoint now) {
     context_.admission.set_demand(now, *this, find_highest_priority(), !has_large_upload());
     const std::vector<DeferredOpens::Message> messages =
         deferred_opens_.take_messages(get_min_priority());
+    if (!messages.empty()) set_awaiting_commit(true);
     // The truck has opened these again, and the old handles would use up its credit.
     for (auto entry = entries_.begin(); !messages.empty() && entry != entries_.end();) {
       const Handle handle = entry->first;
@@ -113,6 +116,9 @@ std::optional<std::uint32_t> ServerPool::compute_session_share() const {
 
 void ServerPool::poll_draining_uploads(TimePoint now) {
   is_draining_ = false;
+  const Duration drain_timeout = accepts_admission_ && context_.pipeline.get_pool_share()
+                                     ? kThrottledDrainTimeout
+                                     : kDrainTimeout;
   std::vector<Handle> drained_handles;
   for (const auto& [handle, entry] : entries_) {
     if (!must_wait(*entry) && !entry->is_reported_closed) {
@@ -123,7 +129,7 @@ void ServerPool::poll_draining_uploads(TimePoint now) {
     entry->drain_start_time = std::min(entry->drain_start_time, now);
     // A check of stored bytes may take longer than a time slice, so it is never interrupted.
     const ServerUpload& upload = entry->upload;
-    if ((upload.is_receiving() && now - entry->drain_start_time >= kDrainTimeout) ||
+    if ((upload.is_receiving() && now - entry->drain_start_time >= drain_timeout) ||
         (!upload.is_waiting_for_storage() && now - entry->activity_time >= kDrainIdleTimeout)) {
       drained_handles.push_back(handle);
     } else if (!accepts_admission_ && upload.is_receiving() &&
