@@ -30,7 +30,7 @@ TEST(SlowLinkTest, ASlowTruckRepairsADamagedExtent) {
 
 TEST(SlowLinkTest, AThirdCopyYieldsOnASlowLinkAndIsCompletedLater) {
   TestCluster cluster;
-  cluster.set_send_delay(2, 800ms);
+  cluster.set_send_delay(2, 1600ms);
   ASSERT_TRUE(cluster.upload_file(0, make_test_file("first", kMebibyte)).is_completed);
   cluster.run_for(2s);
   std::uint64_t sent_bytes = 0;

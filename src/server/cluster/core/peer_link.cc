@@ -13,7 +13,7 @@ constexpr Duration kMaxPingInterval = 400ms;
 constexpr Duration kDiscardSilence = 5s;
 constexpr Duration kDelayLifetime = 700ms;
 // A link is slow for the second time after a bulk frame has taken the first.
-constexpr Duration kSlowLinkDelay = 700ms;
+constexpr Duration kSlowLinkDelay = 1500ms;
 constexpr Duration kSlowLinkDuration = 3s;
 // The spare window holds what the link has carried in about this time.
 constexpr Duration kSpareWindowTime = 200ms;

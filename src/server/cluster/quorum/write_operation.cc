@@ -145,14 +145,12 @@ bool WriteOperation::is_spare(const WriteFollower& follower) const {
       needs_all_followers_ || staged_ || is_backfilling_) {
     return false;
   }
-  if (phase_ == Phase::kDraining) return true;
+  // If all links are slow, the trucks must slow down instead, or the third copies would never
+  // follow.
   const auto can_commit = [&](const WriteFollower& other) {
     const PeerLink* other_link = context_.links.find_link(other.get_server());
-    const bool is_faster = other_link == nullptr || !other_link->is_slow(context_.now) ||
-                           other_link->get_delay(context_.now) < link->get_delay(context_.now) ||
-                           !follower.is_streaming_from(committed_offset_);
-    return &other != &follower && is_faster && !context_.is_silent(other.get_server()) &&
-           other.is_streaming_from(committed_offset_);
+    return (other_link == nullptr || !other_link->is_slow(context_.now)) &&
+           !context_.is_silent(other.get_server()) && other.is_streaming_from(committed_offset_);
   };
   return static_cast<std::size_t>(std::ranges::count_if(followers_, can_commit)) >=
          get_quorum_size(followers_.size());
