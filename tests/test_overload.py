@@ -43,8 +43,6 @@ def test_slow_trucks_take_turns_on_saturated_servers_and_recover(testbed):
 
 @pytest.mark.exclusive
 @pytest.mark.privileged
-@pytest.mark.xfail(raises=AssertionError, strict=False,
-                   reason="journal/bugs/saturated_server_link_collapses_throughput.md")
 def test_fast_trucks_keep_half_the_rate_of_a_saturated_link(testbed):
     """Three servers and their trucks share one bottleneck, which each byte crosses three times."""
     namespace = testbed.create_namespace("link")

@@ -226,7 +226,7 @@ void add_upload_metrics(const upload::UploadCounters& upload, MetricSet& metrics
   metrics.add("admitted_trucks_limit", "Connection pools that may send at once.",
               upload.admitted_pool_limit);
   metrics.add("pipeline_limit_bytes",
-              "Bytes that may await a commit while the peer links are saturated; otherwise 0.",
+              "Bytes that may await a commit while a link is saturated; otherwise 0.",
               upload.pipeline_limit_bytes);
   metrics.add("preemptions_total", "Time slices that were ended for other trucks.",
               upload.preemption_count);

@@ -182,6 +182,16 @@ TEST_F(AdmissionQueueTest, SmallNewcomersDoNotBlockTheQueue) {
   EXPECT_LT(longest_wait_, 20s);
 }
 
+TEST_F(AdmissionQueueTest, ASliceLastsLongerUntilItsFirstCommit) {
+  queue_.set_link_limits({.bulk_count = 1, .is_saturated = true});
+  add_pools(20);
+  pools_[0].set_awaiting_commit(true);
+  run_for(7s);
+  EXPECT_TRUE(pools_[0].is_admitted());
+  run_for(2s);
+  EXPECT_FALSE(pools_[0].is_admitted());
+}
+
 TEST_F(AdmissionQueueTest, APoolKeepsItsPositionWithoutAnUpload) {
   queue_.set_max_pool_count(1);
   add_pools(2);

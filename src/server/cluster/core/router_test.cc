@@ -36,6 +36,14 @@ TEST_F(RouterTest, DegradedServerKeepsHalfOfItsRedirectionsForBusySessions) {
   EXPECT_EQ(count_redirections(1000), 100);
 }
 
+TEST_F(RouterTest, DelayedServerSendsNobodyToAQueueAsLongAsItsOwn) {
+  const ServerHealth backlogged{.busy_session_count = 300, .backlog_session_count = 300};
+  ServerHealth delayed = backlogged;
+  delayed.delay_us = 1'500'000;
+  set_healths(delayed, backlogged);
+  EXPECT_LT(count_redirections(300, SessionActivity::kBacklogged), 30);
+}
+
 TEST_F(RouterTest, SaturatedServerMovesBusySessionsInProportionToItsSurplus) {
   set_healths(kSaturated, {.cpu_percent = 100, .busy_session_count = 50});
   EXPECT_EQ(count_redirections(100, SessionActivity::kIdle), 0);
