@@ -109,6 +109,7 @@ One file per design decision or [bug](#bugs), with its options, measurements and
 ## The server's cost and overload
 
 - [Bound the uncommitted bytes on a saturated link](pipeline-limit.md)
+- [Few large uploads at once, and small files first](link-admission.md)
 - [Where the time goes at full size](where-the-time-goes.md)
 - [Admission under overload](admission.md)
 - [Predicted ACKs, and what remains of the packet path](predicted-acks.md)
@@ -771,7 +772,8 @@ those written during the work on 0.2.1 are in `tests/reproductions` of commits 9
 - [`fleet renew` did not name a forgotten truck during a rotation](bugs/rotation_omits_forgotten_truck.md)
 - [Rotating a log that is updated in place uploads a needless backup](bugs/rotation_publishes_backup_of_updated_log.md)
 - [An upgrade deletes a file that was sent again in the second of its earlier completion](bugs/same_second_removal_deletes_resent_file.md)
-- [Fast trucks collapse the throughput of a saturated server link (open)](bugs/saturated_server_link_collapses_throughput.md)
+- [Saturated links committed 1% of their capacity](bugs/saturated_links_commit_little.md)
+- [Fast trucks collapse the throughput of a saturated server link](bugs/saturated_server_link_collapses_throughput.md)
 - [A saved file that is sent again opens at offset 0 beside a full replica](bugs/saved_file_opens_at_zero_beside_full_replica.md)
 - [A saved and evicted file reopened at offset 0](bugs/saved_file_reopens_at_zero.md)
 - [A saved on_request file stayed in the spool](bugs/saved_file_stays_after_its_request.md)
@@ -932,6 +934,7 @@ those written during the work on 0.2.1 are in `tests/reproductions` of commits 9
 - [A log that waited for a link blocked an incident](bugs/waiting_log_blocks_incident_log.md)
 - [A log that waited for a link blocked a later one](bugs/waiting_log_blocks_requested_log.md)
 - [The truncation of a log with an updated header discarded its backup](bugs/waiting_log_discards_backup.md)
+- [Waiting trucks missed their rounds](bugs/waiting_trucks_miss_their_rounds.md)
 - [Records of delivered events exhausted the reserve](bugs/webhook_backlog_exhausts_reserve.md)
 - [With a webhook, a handoff skipped the only copy of a saved file](bugs/webhook_lets_handoff_skip_only_copy.md)
 - [Wider pattern shortens the agent's `max_age`](bugs/wider_pattern_shortens_agent_max_age.md)

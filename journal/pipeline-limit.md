@@ -1,5 +1,7 @@
 # Bounding the bytes that await a commit
 
+This is the design of 0.3.0. [A later one](link-admission.md) keeps the shares, and changes their signals and the number of admitted pools.
+
 ## Problem
 
 At [full size](where-the-time-goes.md) a backlog took 2.7 to 3.3 times its limit, because the servers' links were saturated.

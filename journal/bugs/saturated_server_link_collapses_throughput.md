@@ -1,4 +1,4 @@
-# Fast trucks collapse the throughput of a saturated server link (open)
+# Fast trucks collapse the throughput of a saturated server link
 
 **Found by** the full-size run of the fleet, whose servers' links carried both the trucks and the replication.
 
@@ -25,5 +25,7 @@ None was kept. The last row suggests that each new slice starts with a burst at 
 With three at a time, on ten processors each and a load average of 45, committed bytes and their copies were 4, 9, 10, 16, 27, 34, 50, 58, 61, 75, 81 and 84% of the link's bytes, where it asks for 50%.
 A build from before the limit, at `-O1`, had 2 to 4% in nine such runs. So the limit helps, but the collapse can still happen. In the worst runs most trucks committed nothing for all 20 s.
 The cause is not traced; the limit takes its samples from commits, so it may never start without them. The test is an expected failure again, and passes in about half of its runs.
+
+**Fix.** [Few large uploads send at once](../link-admission.md), and the limit starts without a commit. The test is an ordinary one again, with its load and measure: 89 and 92% in two runs.
 
 **Test.** `tests/test_overload.py::test_fast_trucks_keep_half_the_rate_of_a_saturated_link`.

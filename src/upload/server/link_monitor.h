@@ -1,5 +1,5 @@
 // Measures how full the links are that one thread's bytes cross: the one from the trucks, and those
-// to the other replicas. See journal/pipeline-limit.md.
+// to the other replicas. See journal/link-admission.md.
 #pragma once
 
 #include <cstdint>

@@ -1,6 +1,6 @@
 // Bounds the bytes that the trucks of one thread have sent beyond their commits, and with them the
 // pools that send at once. Thousands of subflows would otherwise displace small files, and the few
-// connections that replicate their bytes. See journal/pipeline-limit.md.
+// connections that replicate their bytes. See journal/link-admission.md.
 #pragma once
 
 #include <cstddef>
