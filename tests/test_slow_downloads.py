@@ -14,8 +14,8 @@ from test_expected_failures import MEBIBYTE, check_promise
 CLIENT_COUNT = 25
 
 
-def start_download(testbed, server, name):
-    credentials = testbed.get_credentials("operator", "reader")
+def start_download(testbed, server, name, operator="reader"):
+    credentials = testbed.get_credentials("operator", operator)
     context = ssl.create_default_context(cafile=credentials / "ca.pem")
     context.load_cert_chain(credentials / "certificate.pem", credentials / "key.pem")
     context.check_hostname = False
@@ -41,3 +41,12 @@ def test_stalled_downloads_do_not_fail_the_download_of_a_small_file(testbed, has
                 pass
     result = run_get(server, "small")
     check_promise(result.returncode == 0, f"get exits with {result.returncode}: {result.stderr}")
+
+
+def test_stalled_downloads_do_not_fail_a_large_download_with_the_same_certificate(testbed):
+    tier = IngestTier(testbed, '[limits]\nmemory = "256MiB"\n')
+    [(path, sha256)] = write_files(testbed, {"clip.mp4": 40 * MEBIBYTE}).items()
+    tier.send_files([path])
+    for _ in range(CLIENT_COUNT):
+        start_download(testbed, tier.servers[0], "clip.mp4", "operator-1")
+    assert tier.servers[0].fetch_sha256("clip.mp4") == sha256

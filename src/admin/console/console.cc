@@ -242,7 +242,8 @@ class HttpConsole final : public Console {
     server::respond_with_content(
         request, *entry,
         {[this, user](const catalog::CatalogEntry& version, std::uint64_t offset,
-                      const auto& /*is_needed*/, const server::BlockCallback& callback) {
+                      bool /*is_client_slow*/, const auto& /*is_needed*/,
+                      const server::BlockCallback& callback) {
           read_block(user, version, offset, callback);
         }},
         [respond, entry = *entry](HttpResponse response) {

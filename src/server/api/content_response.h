@@ -9,8 +9,8 @@ namespace haul::server {
 // All are callable from any thread.
 struct BlockSource {
   // Catalog::read_data(). It may fail instead once `is_needed` returns false. Its callback may
-  // compute for milliseconds.
-  std::function<void(const catalog::CatalogEntry&, std::uint64_t offset,
+  // compute for milliseconds. `is_client_slow` is set once the response has had to free blocks.
+  std::function<void(const catalog::CatalogEntry&, std::uint64_t offset, bool is_client_slow,
                      std::function<bool()> is_needed, BlockCallback)>
       read_block;
   // While it returns true, a response reads nothing ahead, and frees the blocks that its client is

@@ -9,6 +9,11 @@ namespace {
 constexpr std::size_t kPieceSize = 64 * kKibibyte;
 // While memory is scarce, a client has this long to take a block.
 constexpr Duration kMaxBlockHoldDuration = 1s;
+// The same for a piece, unless the client is known to be slow: only then does it wait apart from
+// the fast ones.
+constexpr Duration kMaxPieceInterval = 100ms;
+// One block may fit into the socket's buffer.
+constexpr std::size_t kProbationBlockCount = 2;
 
 }  // namespace
 
@@ -40,7 +45,9 @@ void ContentStream::advance_stream(std::unique_lock<std::mutex> lock, BlockCallb
   std::shared_ptr<Read> read = read_.lock();
   const bool needs_read = !read && !failure_ && read_position_.offset < end_offset_ &&
                           (is_waiting || (blocks_.size() < 2 && !source_.is_memory_scarce()));
-  if (needs_read) read_ = read = std::make_shared<Read>(Read{read_position_});
+  if (needs_read)
+    read_ = read = std::make_shared<Read>(
+        Read{.start = read_position_, .is_client_slow = probation_block_count_ > 0});
   if (is_waiting) {
     HAUL_CHECK(read != nullptr);
     read->waiter = std::exchange(callback, nullptr);
@@ -55,10 +62,12 @@ SharedBytes ContentStream::copy_piece() {
   const Bytes piece = remainder.first(std::min(remainder.size(), kPieceSize));
   SharedBytes copy = SharedBytes::take(Buffer(piece.begin(), piece.end()));
   taken_size_ += piece.size();
+  take_time_ = Clock::now();
   if (piece.size() == remainder.size()) {
     blocks_.pop_front();
     taken_size_ = 0;
-    front_time_ = Clock::now();
+    front_time_ = take_time_;
+    if (probation_block_count_ > 0) --probation_block_count_;
   }
   return copy;
 }
@@ -68,7 +77,7 @@ void ContentStream::start_read(const std::shared_ptr<Read>& read) {
   if (read->start.read_state)
     entry.read_state = read->read_state = std::make_shared<Sha256State>(*read->start.read_state);
   source_.read_block(
-      entry, read->start.offset,
+      entry, read->start.offset, read->is_client_slow,
       [weak_self = weak_from_this(), weak_read = std::weak_ptr(read)] {
         const auto self = weak_self.lock();
         return self && self->is_needed(weak_read);
@@ -114,7 +123,7 @@ Expected<> ContentStream::check_seal(const Position& end) const {
   entry.is_seal_compared = false;
   entry.read_state = nullptr;
   source_.read_block(
-      entry, 0, [] { return true; }, [](const Expected<SharedBytes>&) {});
+      entry, 0, /*is_client_slow=*/false, [] { return true; }, [](const Expected<SharedBytes>&) {});
   return make_error(ErrorCause::kDamaged, "the stored bytes have the SHA-256 {}, expected {}",
                     to_hex(sha256), to_hex(*entry_.sha256));
 }
@@ -123,8 +132,11 @@ Expected<> ContentStream::check_seal(const Position& end) const {
 void ContentStream::free_stalled_blocks(Clock::time_point now) {
   std::deque<Block> freed_blocks;  // Destroyed after the lock.
   const std::scoped_lock lock(mutex_);
-  if (blocks_.empty() || now - front_time_ < kMaxBlockHoldDuration || !source_.is_memory_scarce())
-    return;
+  const bool is_stalled =
+      now - front_time_ >= kMaxBlockHoldDuration ||
+      (probation_block_count_ == 0 && now - std::max(front_time_, take_time_) >= kMaxPieceInterval);
+  if (blocks_.empty() || !is_stalled || !source_.is_memory_scarce()) return;
+  probation_block_count_ = kProbationBlockCount;
   freed_blocks.swap(blocks_);
   Position position = freed_blocks.front().start;
   const Bytes taken = freed_blocks.front().bytes.view.first(std::exchange(taken_size_, 0));

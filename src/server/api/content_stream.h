@@ -38,6 +38,7 @@ class ContentStream : public std::enable_shared_from_this<ContentStream> {
     Position start;
     std::shared_ptr<Sha256State> read_state;
     BlockCallback waiter;
+    bool is_client_slow = false;
   };
 
   void advance_stream(std::unique_lock<std::mutex> lock, BlockCallback callback);
@@ -56,6 +57,9 @@ class ContentStream : public std::enable_shared_from_this<ContentStream> {
   std::deque<Block> blocks_;
   std::size_t taken_size_ = 0;    // Of the first block.
   Clock::time_point front_time_;  // When that block became the first.
+  Clock::time_point take_time_;   // Of the last piece.
+  // The client is slow until it has taken this many further blocks in time.
+  std::size_t probation_block_count_ = 0;
   Position read_position_;        // After the last block.
   std::weak_ptr<Read> read_;      // A read that is not this one is obsolete.
   std::optional<Error> failure_;  // At `read_position_`.

@@ -20,11 +20,12 @@ class ContentStreamTest : public testing::Test {
     stream_ = std::make_shared<ContentStream>(
         HttpRequest{.is_connection_closed = is_closed_}, std::move(entry),
         ByteRange{0, content_.size()},
-        BlockSource{
-            [this](const auto& version, std::uint64_t offset, auto is_needed, auto callback) {
-              reads_.push_back({version.read_state, offset, is_needed, callback});
-            },
-            [this] { return is_memory_scarce_; }});
+        BlockSource{[this](const auto& version, std::uint64_t offset, bool is_client_slow,
+                           auto is_needed, auto callback) {
+                      slow_flags_.push_back(is_client_slow);
+                      reads_.push_back({version.read_state, offset, is_needed, callback});
+                    },
+                    [this] { return is_memory_scarce_; }});
   }
   void open_complete_version() {
     open_stream({.size = content_.size(), .sha256 = compute_sha256(content_)});
@@ -82,6 +83,7 @@ class ContentStreamTest : public testing::Test {
   bool is_memory_scarce_ = false;
   std::shared_ptr<std::atomic<bool>> is_closed_ = std::make_shared<std::atomic<bool>>();
   std::deque<Read> reads_;
+  std::vector<bool> slow_flags_;  // Of every read.
   std::vector<std::weak_ptr<const void>> blocks_;
   std::shared_ptr<ContentStream> stream_;
 };
@@ -102,6 +104,21 @@ TEST_F(ContentStreamTest, AStalledClientHoldsNoBlockWhileMemoryIsScarce) {
   open_complete_version();
   receive_slowly();
   EXPECT_EQ(received_, content_);
+}
+
+TEST_F(ContentStreamTest, AStalledClientIsSlowUntilItHasTakenTwoBlocksInTime) {
+  open_complete_version();
+  is_memory_scarce_ = true;
+  request_piece();
+  answer_reads();
+  stream_->free_stalled_blocks(ContentStream::Clock::now() + 100ms);
+  EXPECT_EQ(count_held_blocks(), 0U);
+  while (received_.size() < content_.size() && !failure_) {
+    request_piece();
+    answer_reads();
+  }
+  EXPECT_EQ(received_, content_);
+  EXPECT_EQ(slow_flags_, (std::vector{false, true, true, false, false, false}));
 }
 
 TEST_F(ContentStreamTest, ARepeatedReadOfAPrefixContinuesItsHash) {

@@ -38,7 +38,7 @@ constexpr auto kHandshakeTimeout = 10s;
 constexpr auto kProgressTimeout = 60s;
 // A client must read this much of a response within kProgressTimeout.
 constexpr std::size_t kWriteSize = 256 * kKibibyte;
-constexpr auto kTickInterval = 250ms;
+constexpr auto kTickInterval = 50ms;
 
 // What the connections of all listeners share. Used only on the HTTP thread.
 struct Environment {

@@ -58,11 +58,13 @@ void log_removal(const HttpRequest& request, const catalog::RemoveQuery& query) 
 }
 
 // A read that waits for the archive keeps its lease, so such reads must leave room for the others.
-// A slow client keeps each lease for a second, which must delay no other holder of a certificate,
-// and no small file.
-std::string select_memory_group(const HttpRequest& request, const catalog::CatalogEntry& entry) {
+// A slow client keeps each lease for a second, which must delay no fast one. Until it is known to
+// be slow, it must delay no other holder of a certificate, and no small file.
+std::string select_memory_group(const std::string& client_name, const catalog::CatalogEntry& entry,
+                                bool is_client_slow) {
+  if (is_client_slow) return entry.export_key.empty() ? "slow from disks" : "slow from archive";
   const std::string prefix = entry.committed_offset <= kMinBlockMemory ? "small files of " : "";
-  return prefix + (entry.export_key.empty() ? "disks for " + request.client->name : "archive");
+  return prefix + (entry.export_key.empty() ? "disks for " + client_name : "archive");
 }
 
 }  // namespace
@@ -240,21 +242,21 @@ Expected<> AdminService::get_content(const Exchange& exchange) {
       request->query, [this, exchange, request](Expected<catalog::CatalogEntry> entry) {
         if (!entry) return exchange.respond(admin::make_error_response(entry.error()));
         entry->is_seal_compared = request->is_seal_compared;
-        const std::string group = select_memory_group(exchange.request, *entry);
-        respond_with_content(exchange.request, std::move(*entry),
-                             {std::bind_front(&AdminService::read_block, this, group),
-                              std::bind_front(&ResponseMemory::has_waiting_request, &memory_)},
-                             exchange.respond);
+        respond_with_content(
+            exchange.request, std::move(*entry),
+            {std::bind_front(&AdminService::read_block, this, exchange.request.client->name),
+             std::bind_front(&ResponseMemory::has_waiting_request, &memory_)},
+            exchange.respond);
       });
   return {};
 }
 
 // A block may begin before `offset`.
-void AdminService::read_block(const std::string& group, const catalog::CatalogEntry& entry,
-                              std::uint64_t offset, std::function<bool()> is_needed,
-                              BlockCallback callback) {
+void AdminService::read_block(const std::string& client_name, const catalog::CatalogEntry& entry,
+                              std::uint64_t offset, bool is_client_slow,
+                              std::function<bool()> is_needed, BlockCallback callback) {
   request_lease(
-      group,
+      select_memory_group(client_name, entry, is_client_slow),
       std::clamp<std::uint64_t>(entry.committed_offset, kMinBlockMemory, storage::kMaxReadSize),
       [this, entry, offset, is_needed = std::move(is_needed),
        callback = std::move(callback)](const ResponseLease& lease) {

@@ -72,8 +72,9 @@ class AdminService {
   Expected<> remove_upload(const Exchange& exchange);
   Expected<> remove_batch(const Exchange& exchange);
 
-  void read_block(const std::string& group, const catalog::CatalogEntry& entry,
-                  std::uint64_t offset, std::function<bool()> is_needed, BlockCallback callback);
+  void read_block(const std::string& client_name, const catalog::CatalogEntry& entry,
+                  std::uint64_t offset, bool is_client_slow, std::function<bool()> is_needed,
+                  BlockCallback callback);
   // Runs `handler` on the catalog's thread.
   void request_lease(const std::string& group, std::uint64_t byte_count,
                      std::function<void(const ResponseLease&)> handler);
