@@ -15,6 +15,10 @@
 namespace haul::server {
 namespace {
 
+constexpr std::uint64_t kResponseMemoryDivisor = 24;
+constexpr std::uint64_t kMinResponseMemory = 2 * storage::kMaxReadSize;
+constexpr std::uint64_t kExportMemoryDivisor = 20;
+
 void read_startup(config::Table root, StartupSettings& startup) {
   root.read("listen", startup.listen);
   root.read("additional_listen", startup.additional_listen);
@@ -78,7 +82,7 @@ void apply_memory_limit(Settings& settings) {
   // With its buffers for reads, the replica has an eighth.
   limit_to_share(settings.cluster.node.max_replica_buffered_bytes, 9);
   limit_to_share(settings.cluster.node.max_retained_bytes, 24);
-  limit_to_share(startup.export_config.max_buffer_bytes, 20);
+  limit_to_share(startup.export_config.max_buffer_bytes, kExportMemoryDivisor);
 }
 
 Expected<Settings> read_settings_file(const std::filesystem::path& path) {
@@ -97,6 +101,23 @@ unsigned count_usable_processors() {
 }
 
 }  // namespace
+
+std::uint64_t StartupSettings::get_shared_memory() const {
+  const std::uint64_t remainder = memory_limit - get_batch_memory();
+  const auto compute_excess = [&](std::uint64_t min_size, std::uint64_t divisor) {
+    return min_size - std::min(min_size, remainder / divisor);
+  };
+  const bool has_target = export_config.directory || export_config.s3;
+  const std::uint64_t excess =
+      compute_excess(kMinResponseMemory, kResponseMemoryDivisor) +
+      (has_target ? compute_excess(export_config.part_bytes, kExportMemoryDivisor) : 0);
+  // The other buffers fill three quarters of the result. A huge part_bytes must leave them some.
+  return remainder - std::min(excess * 4 / 3, remainder * 2 / 3);
+}
+
+std::uint64_t StartupSettings::get_response_memory() const {
+  return std::max(get_shared_memory() / kResponseMemoryDivisor, kMinResponseMemory);
+}
 
 std::uint64_t get_default_thread_count() {
   return std::clamp(count_usable_processors() / 2, 1U, 8U);

@@ -49,9 +49,8 @@ struct StartupSettings {
     return std::clamp(memory_limit / 4, storage::kBatchBufferSize,
                       storage::StoreConfig{}.segment_writer_count * storage::kBatchBufferSize);
   }
-  [[nodiscard]] std::uint64_t get_shared_memory() const {
-    return memory_limit - get_batch_memory();
-  }
+  // Smaller where the minimum for responses or for exports exceeds its share.
+  [[nodiscard]] std::uint64_t get_shared_memory() const;
   [[nodiscard]] std::uint64_t get_receive_memory() const { return get_shared_memory() / 4; }
   // For ranges that arrive ahead of their upload's prefix.
   [[nodiscard]] std::uint64_t get_reassembly_memory() const { return get_shared_memory() / 12; }
@@ -62,9 +61,7 @@ struct StartupSettings {
   // For replies that trucks leave unread. Their send buffers allocate up to twice this.
   [[nodiscard]] std::uint64_t get_reply_memory() const { return get_shared_memory() / 32; }
   // For the admin API's downloads and listings. Two blocks always fit.
-  [[nodiscard]] std::uint64_t get_response_memory() const {
-    return std::max<std::uint64_t>(get_shared_memory() / 24, 2 * storage::kMaxReadSize);
-  }
+  [[nodiscard]] std::uint64_t get_response_memory() const;
   [[nodiscard]] std::uint64_t divide_among_shards(std::uint64_t limit) const {
     return (limit + thread_count - 1) / thread_count;
   }
