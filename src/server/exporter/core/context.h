@@ -60,6 +60,7 @@ struct Context {
   storage::JobQueue jobs;
   MemoryBudget memory;
   ExportStatistics statistics;
+  std::uint64_t sent_part_count = 0;              // Of multipart uploads.
   std::multiset<upload::VersionKey> purged_keys;  // Of the purges that are running.
   LossReporter losses{coordinator, statistics.lost_object_count};
   ArchiveState archive{coordinator, hash_location(config)};

@@ -182,6 +182,7 @@ class MultipartTransfer final : public Operation<WriteResult> {
         upload_, part_index, std::move(payload),
         bind_step([this, part_index, lease](const Expected<WriteReceipt>& receipt) {
           --sending_count_;
+          if (receipt) ++context_.sent_part_count;
           if (receipt) parts_[part_index].receipt = *receipt;
           if (!receipt) failure_ = receipt.error();
           advance_transfer();

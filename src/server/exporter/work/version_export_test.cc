@@ -232,6 +232,17 @@ TEST_F(ExportTest, HoldsNoMorePartsThanTheBudget) {
     export_file(make_test_file("video", 5 * kPartSize, 1, fmt::format("truck-{}", index)));
   }
   EXPECT_EQ(target_->peak_part_count, config_.concurrency - 1);
+  // In these 60 s, three parts are protected, and each of the other four is preempted after 5 s.
+  EXPECT_LE(data_request_counts_[RequestKind::kPutPart], 3 + 4 * (60s / 5s));
+}
+
+TEST_F(ExportTest, SendsNoStalledPartAgainUnlessAnotherTruckWaits) {
+  select_fault_ = [](RequestKind kind, const std::string&) {
+    return RequestFault{kind == RequestKind::kPutPart ? 1h : 0h};
+  };
+  for (int index = 0; index < 12; ++index)
+    export_file(make_test_file(std::to_string(index), 5 * kPartSize));
+  EXPECT_EQ(data_request_counts_[RequestKind::kPutPart], target_->peak_part_count);
 }
 
 TEST_F(ExportTest, LosesNothingAtAPowerLossAfterAnyDelay) {
@@ -421,6 +432,39 @@ TEST_F(ExportTest, StalledWritesThatFillTheMemoryArePreempted) {
     const TestFile file = save_file(make_test_file(std::to_string(concurrency), kPartSize));
     EXPECT_TRUE(harness_->run_until([&] { return has_object(file); }, 25s)) << concurrency;
   }
+}
+
+TEST_F(ExportTest, StalledMultipartUploadsGiveUpTheirSlots) {
+  for (const RequestKind stalled_kind :
+       {RequestKind::kStartMultipart, RequestKind::kPutPart, RequestKind::kCompleteMultipart}) {
+    select_fault_ = [stalled_kind](RequestKind kind, const std::string& key) {
+      return RequestFault{kind == stalled_kind && key.starts_with("stalled-") ? 1h : 0h};
+    };
+    replace_disk();
+    for (int index = 0; index < 9; ++index) {
+      save_file(make_test_file(std::to_string(index), kMebibyte + 1, 1,
+                               fmt::format("stalled-{}", index % 3)));
+    }
+    run_for(1s);
+    const TestFile file =
+        save_file(make_test_file("video", kMebibyte + 1, static_cast<int>(stalled_kind)));
+    EXPECT_TRUE(harness_->run_until([&] { return has_object(file); }, 45s))
+        << static_cast<int>(stalled_kind);
+  }
+}
+
+TEST_F(ExportTest, SlowMultipartUploadsKeepTheirSlots) {
+  select_fault_ = [](RequestKind kind, const std::string&) {
+    return RequestFault{kind == RequestKind::kPutPart ? 4s : 0s};
+  };
+  for (int index = 0; index < 10; ++index)
+    save_file(make_test_file("video", kMebibyte + 1, 1, fmt::format("truck-{}", index)));
+  EXPECT_TRUE(harness_->run_until(
+      [&] {
+        EXPECT_LE(bucket_.multipart_uploads.size(), config_.concurrency);
+        return exporter_->get_statistics().exported_object_count == 10;
+      },
+      300s));
 }
 
 TEST_F(ExportTest, AnArchiveThatAnswersEveryWriteSlowlyGetsEveryFile) {

@@ -52,7 +52,9 @@ WorkQueue WorkPlanner::make_export_queue() {
            std::min(concurrency * kSinglePartSlotFactor, kMaxSlotCount), concurrency,
            kPromptEvictionSlotCount},
           {std::bind_front(&WorkPlanner::find_export_work, this),
-           std::bind_front(&WorkPlanner::run_export_work, this)}};
+           std::bind_front(&WorkPlanner::run_export_work, this), [this](std::size_t class_index) {
+             return class_index == kMultipart ? context_.sent_part_count : 0;
+           }}};
 }
 
 WorkQueue WorkPlanner::make_event_queue() {

@@ -23,6 +23,8 @@ constexpr ExponentialBackoff kTemporaryBackoff{.first_delay = 500ms, .max_delay 
 constexpr ExponentialBackoff kPermanentBackoff{.first_delay = 5s, .max_delay = 5min};
 // While work is deferred, a scan follows at least this often, and refreshes its age.
 constexpr Duration kMaxScanInterval = 30s;
+constexpr Duration kStallCheckInterval = 10s;
+constexpr std::size_t kMaxStalledCount = 64;  // Of each class.
 constexpr Duration kLogInterval = 10s;
 
 std::int64_t select_older(std::int64_t left, std::int64_t right) {
@@ -132,15 +134,16 @@ TimePoint WorkQueue::get_start_time(const WorkClass& work_class) const {
 TimePoint WorkQueue::get_next_deadline() const {
   TimePoint deadline = results_.empty() ? get_start_time(quarantine_) : TimePoint{};
   for (const WorkClass& work_class : classes_) {
-    deadline = std::min(deadline, get_start_time(work_class));
+    deadline = std::min({deadline, get_start_time(work_class), work_class.stall_check_time});
   }
   return deadline;
 }
 
 void WorkQueue::process(TimePoint now) {
   for (; !results_.empty(); results_.pop_front()) handle_result(results_.front(), now);
-  for (WorkClass& work_class : classes_) {
-    while (get_start_time(work_class) <= now) start_next(work_class, now);
+  for (std::size_t index = 0; index < classes_.size(); ++index) {
+    while (get_start_time(classes_[index]) <= now) start_next(classes_[index], now);
+    if (handlers_.get_step_count) release_stalled_slots(index, now);
   }
   while (get_start_time(quarantine_) <= now) start_next(quarantine_, now);
 }
@@ -168,13 +171,40 @@ void WorkQueue::start_next(WorkClass& work_class, TimePoint now) {
     earned_start_count_ -= std::min<std::size_t>(earned_start_count_, 1);
   }
   entry->second.has_changed = false;
+  entry->second.slot_class = &work_class;
   handlers_.run_work(entry->second.record, [this, entry, &work_class](Expected<> outcome) {
     results_.push_back({entry, &work_class, std::move(outcome)});
   });
 }
 
+void WorkQueue::release_stalled_slots(std::size_t class_index, TimePoint now) {
+  WorkClass& work_class = classes_[class_index];
+  if (is_paused_ || work_class.slots.get_waiting_count() == 0) {
+    work_class.stall_check_time = kNever;
+    return;
+  }
+  const bool is_due = now >= work_class.stall_check_time;
+  if (!is_due && work_class.stall_check_time != kNever) return;
+  work_class.stall_check_time = now + kStallCheckInterval;
+  const std::uint64_t progress = work_class.finished_count + handlers_.get_step_count(class_index);
+  if (std::exchange(work_class.checked_progress, progress) != progress || !is_due ||
+      !work_class.slots.has_unserved_truck())
+    return;
+  for (auto& [key, entry] : entries_) {
+    if (entry.slot_class != &work_class || work_class.stalled_count == kMaxStalledCount) continue;
+    entry.slot_class = nullptr;
+    work_class.slots.release_capacity(key.truck);
+    ++work_class.stalled_count;
+  }
+}
+
 void WorkQueue::handle_result(const Result& result, TimePoint now) {
-  result.work_class->slots.release_capacity(result.entry->first.truck);
+  ++result.work_class->finished_count;
+  if (result.entry->second.slot_class != nullptr) {
+    result.work_class->slots.release_capacity(result.entry->first.truck);
+  } else {
+    --result.work_class->stalled_count;
+  }
   const Entry entry = std::move(entries_.extract(result.entry).mapped());
   const upload::VersionKey& key = entry.record.key;
   const Expected<>& outcome = result.outcome;

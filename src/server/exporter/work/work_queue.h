@@ -33,6 +33,9 @@ class WorkQueue final : public Task {
     std::function<std::optional<Work>(const storage::UploadRecord&)> find_work;
     // After a success that leaves the record unchanged, the work is repeated with a backoff.
     std::function<void(const storage::UploadRecord&, storage::Callback<>)> run_work;
+    // Optional. Counts the steps of a class's running work. If neither a step nor any work ends for
+    // a while, and a truck has no slot, the running work gives up its slots.
+    std::function<std::uint64_t(std::size_t class_index)> get_step_count;
   };
 
   // `name` is for the log. `slot_counts` has the concurrency of each class of work.
@@ -63,16 +66,22 @@ class WorkQueue final : public Task {
   [[nodiscard]] std::string get_failure() const;
 
  private:
+  struct WorkClass;
   struct Entry {
     storage::UploadRecord record;  // The latest one.
     Work work;
-    bool has_changed = false;  // Since its work started.
+    bool has_changed = false;               // Since its work started.
+    const WorkClass* slot_class = nullptr;  // Set while it has a slot.
   };
   using Entries = std::map<upload::VersionKey, Entry>;
 
   struct WorkClass {
     FairQueue<Entries::iterator> slots;
     bool has_overflowed = false;
+    std::uint64_t finished_count = 0;
+    std::size_t stalled_count = 0;  // Of the running work without a slot.
+    TimePoint stall_check_time = kNever;
+    std::uint64_t checked_progress = 0;  // The ends of steps and of work at the previous check.
   };
 
   struct Result {
@@ -87,6 +96,7 @@ class WorkQueue final : public Task {
   [[nodiscard]] WorkClass& select_class(const Entry& entry);
   [[nodiscard]] TimePoint get_start_time(const WorkClass& work_class) const;
   void start_next(WorkClass& work_class, TimePoint now);
+  void release_stalled_slots(std::size_t class_index, TimePoint now);
   void handle_result(const Result& result, TimePoint now);
   void record_failure(const upload::VersionKey& key, const Error& error, TimePoint now);
   void release_truck(const std::string& truck, TimePoint now);
