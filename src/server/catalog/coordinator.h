@@ -25,6 +25,11 @@ struct Version {
   storage::UploadState state;
 };
 
+// A derived id is completed again when its content is sent again, which is owed an event.
+inline bool has_random_id(const upload::VersionKey& key, const storage::UploadState& state) {
+  return state.seal && key.upload_id != upload::derive_upload_id(*state.seal);
+}
+
 struct SizedVersion : Version {
   std::uint64_t committed_size = 0;
 };
@@ -143,6 +148,17 @@ class Coordinator {
   // The same for the versions of key.name with that many completions or more.
   virtual void read_completed_versions(upload::VersionKey key, std::size_t min_completion_count,
                                        Callback<CompletedVersions> callback) = 0;
+  // These two read the version as read_version() does. The others may be from an earlier read,
+  // which has followed the commit of the version's completions. So a backlog costs linear time. As
+  // read_with_siblings(), but the group answers only has_sibling().
+  virtual void read_for_export(upload::VersionKey key, Sha256Digest sha256,
+                               Callback<VersionWithSiblings> callback) {
+    read_with_siblings(std::move(key), sha256, std::move(callback));
+  }
+  // As read_completed_versions() for two completions, but may omit those without a random id.
+  virtual void read_for_event(upload::VersionKey key, Callback<CompletedVersions> callback) {
+    read_completed_versions(std::move(key), 2, std::move(callback));
+  }
   // Succeeds once two replicas have merged `state`. Works on any server, also during a rebuild.
   virtual void commit_state(upload::VersionKey key, storage::UploadState state,
                             Callback<> callback) = 0;

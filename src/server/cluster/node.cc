@@ -87,6 +87,15 @@ void Node::read_with_siblings(VersionKey key, Sha256Digest sha256,
   components_->version_reader.read_with_siblings(std::move(key), sha256, std::move(callback));
 }
 
+void Node::read_for_export(VersionKey key, Sha256Digest sha256,
+                           Callback<catalog::VersionWithSiblings> callback) {
+  components_->version_reader.read_for_export(std::move(key), sha256, std::move(callback));
+}
+
+void Node::read_for_event(VersionKey key, Callback<catalog::CompletedVersions> callback) {
+  components_->version_reader.read_for_event(std::move(key), std::move(callback));
+}
+
 void Node::read_completed_versions(VersionKey key, std::size_t min_completion_count,
                                    Callback<catalog::CompletedVersions> callback) {
   components_->version_reader.read_completed_versions(std::move(key), min_completion_count,

@@ -64,6 +64,9 @@ class Node final : public Task, public catalog::Coordinator {
                           Callback<catalog::VersionWithSiblings> callback) override;
   void read_completed_versions(VersionKey key, std::size_t min_completion_count,
                                Callback<catalog::CompletedVersions> callback) override;
+  void read_for_export(VersionKey key, Sha256Digest sha256,
+                       Callback<catalog::VersionWithSiblings> callback) override;
+  void read_for_event(VersionKey key, Callback<catalog::CompletedVersions> callback) override;
   void commit_state(VersionKey key, UploadState state, Callback<> callback) override;
   void restore_state(VersionKey key, UploadState state,
                      Callback<catalog::RestoreOutcome> callback) override;

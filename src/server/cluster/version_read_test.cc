@@ -49,6 +49,41 @@ class VersionReadTest : public ::testing::Test {
     return values;
   }
 
+  // Reads the files from `begin` to `end` in successive batches, as the exporter's slots do.
+  template <typename Value>
+  std::vector<Value> read_in_batches(std::size_t begin, std::size_t end) {
+    constexpr std::size_t kBatchSize = 10;
+    std::vector<Value> values(files_.size());
+    std::size_t finished_count = begin;
+    for (std::size_t index = begin; index < end; ++index) {
+      const auto store_value = [&, index](Expected<Value> value) {
+        values[index] = std::move(value).value();
+        ++finished_count;
+      };
+      if constexpr (std::is_same_v<Value, catalog::VersionWithSiblings>) {
+        cluster_.get_node(0).read_for_export(files_[index].key, files_[index].seal.sha256,
+                                             store_value);
+      } else {
+        cluster_.get_node(0).read_for_event(files_[index].key, store_value);
+      }
+      if ((index + 1) % kBatchSize != 0 && index + 1 != end) continue;
+      EXPECT_TRUE(cluster_.run_until([&] { return finished_count == index + 1; }));
+      cluster_.run_for(50ms);
+    }
+    return values;
+  }
+
+  bool has_sibling_for_export(std::size_t index) {
+    const auto versions = read_in_batches<catalog::VersionWithSiblings>(index, index + 1);
+    return versions[index].related->has_sibling(files_[index].key.upload_id);
+  }
+
+  void store_completion(TestFile file, std::uint64_t ordinal) {
+    file.attempt.ordinal = {ordinal};
+    for (const std::size_t index : {0, 1, 2})
+      ASSERT_TRUE(cluster_.merge_state(index, file.key, file.make_complete_state()));
+  }
+
   TestCluster cluster_{{.archive = std::make_shared<TestArchiveContent>()}};
   std::vector<TestFile> files_;
   std::size_t listed_count_ = 0;  // The records that server 1 has sent.
@@ -107,6 +142,47 @@ TEST_F(VersionReadTest, ConcurrentEventReadsShareTheirListings) {
   EXPECT_EQ(versions[0].related->size(), kVersionCount);
   EXPECT_EQ(versions[0].related, versions[1].related);
   EXPECT_LE(listed_count_, 20 * kVersionCount);
+}
+
+TEST_F(VersionReadTest, ABacklogOfExportsListsItsNameAFixedNumberOfTimes) {
+  save_file(make_sibling(files_[105]));
+  listed_count_ = 0;
+  const auto versions = read_in_batches<catalog::VersionWithSiblings>(0, kVersionCount);
+  for (std::size_t index = 0; index < kVersionCount; ++index) {
+    EXPECT_EQ(versions[index].version.state.seal, files_[index].seal);
+    EXPECT_EQ(versions[index].related->has_sibling(files_[index].key.upload_id), index == 105);
+  }
+  EXPECT_LE(listed_count_, 6 * kVersionCount);
+}
+
+TEST_F(VersionReadTest, ABacklogOfEventsListsItsNameAFixedNumberOfTimes) {
+  const auto versions = read_in_batches<catalog::CompletedVersions>(0, kVersionCount);
+  for (std::size_t index = 0; index < kVersionCount; ++index) {
+    EXPECT_EQ(versions[index].version.state.seal, files_[index].seal);
+    EXPECT_TRUE(versions[index].related->empty());
+  }
+  EXPECT_LE(listed_count_, 6 * kVersionCount);
+}
+
+TEST_F(VersionReadTest, ASurveyAppliesOnlyToCompletionsThatPrecedeIt) {
+  read_in_batches<catalog::VersionWithSiblings>(0, 10);
+  files_.push_back(save_file(make_sibling(files_[50])));
+  EXPECT_TRUE(has_sibling_for_export(kVersionCount));
+  EXPECT_FALSE(has_sibling_for_export(50));
+  store_completion(files_[50], 1000);
+  EXPECT_TRUE(has_sibling_for_export(50));
+
+  save_file(make_sibling(files_[60]));
+  cluster_.run_for(2min);
+  EXPECT_TRUE(has_sibling_for_export(60));
+}
+
+TEST_F(VersionReadTest, EveryEventReadsARepeatedSaveAgain) {
+  const TestFile repeated = save_file(make_sibling(files_[5]));
+  store_completion(repeated, 1000);
+  const auto versions = read_in_batches<catalog::CompletedVersions>(0, 30);
+  ASSERT_EQ(versions[29].related->size(), 1U);
+  EXPECT_EQ(versions[29].related->front().key, repeated.key);
 }
 
 TEST_F(VersionReadTest, ConcurrentSearchesForTheLatestVersionShareTheirListings) {

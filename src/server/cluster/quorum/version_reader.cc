@@ -24,8 +24,12 @@ GoalSelector select_states(StateFilter is_selected) {
   };
 }
 
-std::optional<Sha256Digest> find_content_hash(const UploadState& state) {
-  return state.seal ? state.seal->sha256 : state.expected_sha256;
+bool has_pending_export(const UploadState& state) {
+  return state.archived_attempt < state.completions.back().attempt;
+}
+
+bool has_pending_event(const UploadState& state) {
+  return !std::ranges::all_of(state.completions, &storage::Completion::is_notified);
 }
 
 StateFilter make_completion_filter(std::size_t min_count) {
@@ -42,13 +46,17 @@ Expected<SizedVersion> extract_version(const VersionKey& key, VersionPage& page)
   return version;
 }
 
-void read_own_version(Context& context, const VersionKey& key, Callback<SizedVersion> callback) {
+void read_own_page(Context& context, const VersionKey& key, Callback<VersionPage> callback) {
   list_versions(
       context, {.truck = key.truck, .name = key.name, .upload_id = key.upload_id},
       [](const VersionKey&, const UploadState& state) { return select_own_goal(state); },
-      [key, callback = std::move(callback)](Expected<VersionPage> page) {
-        callback(page ? extract_version(key, *page) : make_unexpected(page.error()));
-      });
+      std::move(callback));
+}
+
+void read_own_version(Context& context, const VersionKey& key, Callback<SizedVersion> callback) {
+  read_own_page(context, key, [key, callback = std::move(callback)](Expected<VersionPage> page) {
+    callback(page ? extract_version(key, *page) : make_unexpected(page.error()));
+  });
 }
 
 // `read_related` runs after the version is read. It receives the other versions that pass
@@ -162,7 +170,9 @@ void list_completed_versions(Context& context, const VersionReader::CompletionQu
 VersionReader::VersionReader(Context& context)
     : context_(context),
       group_reads_(context, std::bind_front(list_content_groups, std::ref(context))),
-      completion_reads_(context, std::bind_front(list_completed_versions, std::ref(context))) {}
+      completion_reads_(context, std::bind_front(list_completed_versions, std::ref(context))),
+      export_surveys_(context, has_pending_export),
+      event_surveys_(context, has_pending_event) {}
 
 void VersionReader::read_version(VersionKey key, Callback<SizedVersion> callback) {
   context_.post_event([this, key = std::move(key), callback = std::move(callback)]() mutable {
@@ -173,31 +183,89 @@ void VersionReader::read_version(VersionKey key, Callback<SizedVersion> callback
 void VersionReader::read_with_siblings(VersionKey key, Sha256Digest sha256,
                                        Callback<catalog::VersionWithSiblings> callback) {
   context_.post_event([=, this, key = std::move(key), callback = std::move(callback)]() mutable {
-    read_related_versions<ContentGroup>(
-        context_, key,
-        [sha256](const UploadState& state) { return find_content_hash(state) == sha256; },
-        [this, sha256, name = Name(key.truck, key.name)](std::optional<VersionPage> page,
-                                                         auto handle_group) {
-          GroupRequest request{sha256, std::move(handle_group)};
-          if (!page) return group_reads_.add_request(name, std::move(request));
-          answer_group_requests(context_, name, {std::move(request)}, std::move(*page));
-        },
-        std::move(callback));
+    list_siblings(key, sha256, /*surveys=*/nullptr, std::move(callback));
   });
 }
 
 void VersionReader::read_completed_versions(VersionKey key, std::size_t min_completion_count,
                                             Callback<catalog::CompletedVersions> callback) {
   context_.post_event([=, this, key = std::move(key), callback = std::move(callback)]() mutable {
-    read_related_versions<std::vector<catalog::Version>>(
-        context_, key, make_completion_filter(min_completion_count),
-        [this, query = CompletionQuery({key.truck, key.name}, min_completion_count)](
-            std::optional<VersionPage> page, CompletionRequest handle_versions) {
-          if (!page) return completion_reads_.add_request(query, std::move(handle_versions));
-          handle_versions(share_states(std::move(*page)));
-        },
-        std::move(callback));
+    list_completions(key, min_completion_count, /*surveys=*/nullptr, std::move(callback));
   });
+}
+
+// A sibling that the survey has missed because it was forgotten is in the later roots of `page`.
+void VersionReader::read_for_export(VersionKey key, Sha256Digest sha256,
+                                    Callback<catalog::VersionWithSiblings> callback) {
+  context_.post_event([=, this, key = std::move(key), callback = std::move(callback)]() mutable {
+    const std::optional<NameSurveys::Finding> finding = export_surveys_.find_result(key);
+    if (!finding) return list_siblings(key, sha256, &export_surveys_, std::move(callback));
+    read_own_page(context_, key, [=, this](Expected<VersionPage> page) {
+      Expected<SizedVersion> own =
+          page ? extract_version(key, *page) : make_unexpected(page.error());
+      if (!own) return callback(make_unexpected(own.error()));
+      if (!finding->applies_to(own->state) || own->state.seal->sha256 != sha256)
+        return list_siblings(key, sha256, &export_surveys_, callback);
+      const auto add_own_version =
+          [callback, own = std::move(*own)](Expected<std::shared_ptr<const ContentGroup>> group) {
+            if (!group) return callback(make_unexpected(group.error()));
+            callback(catalog::VersionWithSiblings{own, std::move(*group)});
+          };
+      if (!finding->has_sibling)
+        return answer_group_requests(context_, {key.truck, key.name}, {{sha256, add_own_version}},
+                                     page);
+      const auto group = std::make_shared<ContentGroup>();
+      group->add_version({}, {});
+      add_own_version(group);
+    });
+  });
+}
+
+// An old state of a repeated save could announce it after its removal, so a survey keeps none.
+void VersionReader::read_for_event(VersionKey key, Callback<catalog::CompletedVersions> callback) {
+  context_.post_event([this, key = std::move(key), callback = std::move(callback)]() mutable {
+    const std::optional<NameSurveys::Finding> finding = event_surveys_.find_result(key);
+    if (!finding || finding->has_repeated_save)
+      return list_completions(key, 2, finding ? nullptr : &event_surveys_, std::move(callback));
+    read_own_version(context_, key, [=, this](Expected<SizedVersion> own) {
+      if (!own) return callback(make_unexpected(own.error()));
+      if (!finding->applies_to(own->state))
+        return list_completions(key, 2, &event_surveys_, callback);
+      callback(catalog::CompletedVersions{std::move(*own),
+                                          std::make_shared<std::vector<catalog::Version>>()});
+    });
+  });
+}
+
+void VersionReader::list_siblings(const VersionKey& key, const Sha256Digest& sha256,
+                                  NameSurveys* surveys,
+                                  Callback<catalog::VersionWithSiblings> callback) {
+  read_related_versions<ContentGroup>(
+      context_, key,
+      [sha256](const UploadState& state) { return find_content_hash(state) == sha256; },
+      [this, key, sha256, surveys](std::optional<VersionPage> page, auto handle_group) {
+        const Name name(key.truck, key.name);
+        GroupRequest request{sha256, std::move(handle_group)};
+        if (page)
+          return answer_group_requests(context_, name, {std::move(request)}, std::move(*page));
+        if (surveys != nullptr) surveys->record_miss(key);
+        group_reads_.add_request(name, std::move(request));
+      },
+      std::move(callback));
+}
+
+void VersionReader::list_completions(const VersionKey& key, std::size_t min_completion_count,
+                                     NameSurveys* surveys,
+                                     Callback<catalog::CompletedVersions> callback) {
+  read_related_versions<std::vector<catalog::Version>>(
+      context_, key, make_completion_filter(min_completion_count),
+      [=, this](std::optional<VersionPage> page, CompletionRequest handle_versions) {
+        if (page) return handle_versions(share_states(std::move(*page)));
+        if (surveys != nullptr) surveys->record_miss(key);
+        completion_reads_.add_request({{key.truck, key.name}, min_completion_count},
+                                      std::move(handle_versions));
+      },
+      std::move(callback));
 }
 
 }  // namespace haul::cluster

@@ -5,12 +5,14 @@
 #include <utility>
 
 #include "server/cluster/quorum/list_operation.h"
+#include "server/cluster/quorum/name_surveys.h"
 #include "server/cluster/quorum/read_batcher.h"
 
 namespace haul::cluster {
 
 // A name with few versions costs one page. Of any other name, a request reads only its own version,
-// and then shares a listing with the concurrent requests.
+// and then shares a listing with the concurrent requests. A backlog of exports or events shares a
+// survey.
 //
 // Each call only posts an event, so it may come from outside Node::process().
 class VersionReader {
@@ -22,6 +24,9 @@ class VersionReader {
                           Callback<catalog::VersionWithSiblings> callback);
   void read_completed_versions(VersionKey key, std::size_t min_completion_count,
                                Callback<catalog::CompletedVersions> callback);
+  void read_for_export(VersionKey key, Sha256Digest sha256,
+                       Callback<catalog::VersionWithSiblings> callback);
+  void read_for_event(VersionKey key, Callback<catalog::CompletedVersions> callback);
 
   struct GroupRequest {
     Sha256Digest sha256{};
@@ -32,9 +37,17 @@ class VersionReader {
   using CompletionQuery = std::pair<Name, std::size_t>;
 
  private:
+  // `surveys` may be null.
+  void list_siblings(const VersionKey& key, const Sha256Digest& sha256, NameSurveys* surveys,
+                     Callback<catalog::VersionWithSiblings> callback);
+  void list_completions(const VersionKey& key, std::size_t min_completion_count,
+                        NameSurveys* surveys, Callback<catalog::CompletedVersions> callback);
+
   Context& context_;
   ReadBatcher<Name, GroupRequest> group_reads_;
   ReadBatcher<CompletionQuery, CompletionRequest> completion_reads_;
+  NameSurveys export_surveys_;
+  NameSurveys event_surveys_;
 };
 
 }  // namespace haul::cluster

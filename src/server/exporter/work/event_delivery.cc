@@ -13,12 +13,6 @@ namespace {
 
 using storage::Completion;
 
-// A derived id is completed again when its content is sent again, which is owed an event.
-bool has_random_id(const catalog::Version& version) {
-  return version.state.seal &&
-         version.key.upload_id != upload::derive_upload_id(*version.state.seal);
-}
-
 // Both attempts have completed one file, with no removal between them.
 bool is_same_save(const catalog::Version& version, const storage::Attempt& left,
                   const storage::Attempt& right) {
@@ -27,7 +21,7 @@ bool is_same_save(const catalog::Version& version, const storage::Attempt& left,
   const auto is_between = [first = first, last = last](const storage::Attempt& attempt) {
     return first <= attempt && attempt < last;
   };
-  return has_random_id(version) && !is_between(state.removed_attempt) &&
+  return catalog::has_random_id(version.key, state) && !is_between(state.removed_attempt) &&
          !is_between(state.removal_intent.prepared.attempt) &&
          !is_between(state.removal_intent.accepted.attempt) &&
          (!state.is_covered(last) || state.removal_count <= 1);
@@ -53,8 +47,8 @@ class EventDelivery final : public Operation<> {
             read_name();
           }));
     }
-    context_.coordinator.read_completed_versions(
-        version_.key, 2, bind_success_step([this](const catalog::CompletedVersions& versions) {
+    context_.coordinator.read_for_event(
+        version_.key, bind_success_step([this](const catalog::CompletedVersions& versions) {
           version_ = versions.version;
           completed_versions_ = versions.related;
           may_repeat() ? read_name() : send_event(0);
@@ -63,16 +57,18 @@ class EventDelivery final : public Operation<> {
 
  private:
   [[nodiscard]] bool may_repeat() const {
-    return version_.state.completions.size() > 1 && has_random_id(version_);
+    return version_.state.completions.size() > 1 &&
+           catalog::has_random_id(version_.key, version_.state);
   }
 
   void read_name() {
-    context_.coordinator.read_completed_versions(
-        version_.key, may_repeat() ? 1 : 2,
-        bind_success_step([this](const catalog::CompletedVersions& versions) {
-          completed_versions_ = versions.related;
-          send_event(0);
-        }));
+    auto send_events = bind_success_step([this](const catalog::CompletedVersions& versions) {
+      completed_versions_ = versions.related;
+      send_event(0);
+    });
+    if (!may_repeat())
+      return context_.coordinator.read_for_event(version_.key, std::move(send_events));
+    context_.coordinator.read_completed_versions(version_.key, 1, std::move(send_events));
   }
 
   // Its event would tell nothing that the one of `other` does not.

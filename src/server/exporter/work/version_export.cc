@@ -46,12 +46,18 @@ class VersionExport final : public Operation<> {
   }
 
  private:
-  // Only the choice of a complete object's key needs them.
+  // Only the choice of a complete object's key needs them. Their result does not apply to another
+  // Seal, at which select_object() stops. While the index is incomplete, old siblings may appear.
   void read_with_siblings() {
-    read_committed_version(context_.coordinator, record_.key, record_.state.seal,
-                           bind_success_step([this](const CommittedVersion& committed) {
-                             select_object(committed, /*has_read_siblings=*/true);
-                           }));
+    const auto read_versions = context_.archive.is_index_complete()
+                                   ? &catalog::Coordinator::read_for_export
+                                   : &catalog::Coordinator::read_with_siblings;
+    (context_.coordinator.*read_versions)(
+        record_.key, record_.state.seal.value().sha256,
+        bind_success_step([this](const catalog::VersionWithSiblings& read) {
+          select_object({read.version, read.related, read.version.committed_size},
+                        /*has_read_siblings=*/true);
+        }));
   }
 
   void select_object(const CommittedVersion& committed, bool has_read_siblings) {
