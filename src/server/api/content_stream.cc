@@ -6,7 +6,7 @@
 namespace haul::server {
 namespace {
 
-constexpr std::size_t kPieceSize = 64 * kKibibyte;
+constexpr std::size_t kPieceSize = 128 * kKibibyte;  // One write of the HttpServer.
 // While memory is scarce, a client has this long to take a block.
 constexpr Duration kMaxBlockHoldDuration = 1s;
 // The same for a piece, unless the client is known to be slow: only then does it wait apart from
@@ -37,7 +37,7 @@ void ContentStream::take_piece(BlockCallback callback) {
 void ContentStream::advance_stream(std::unique_lock<std::mutex> lock, BlockCallback callback) {
   std::optional<Expected<SharedBytes>> result;
   if (callback && !blocks_.empty()) {
-    result = copy_piece();
+    result = slice_piece();
   } else if (callback && failure_) {
     result = make_unexpected(*failure_);
   }
@@ -57,10 +57,9 @@ void ContentStream::advance_stream(std::unique_lock<std::mutex> lock, BlockCallb
   if (needs_read) start_read(read);
 }
 
-SharedBytes ContentStream::copy_piece() {
-  const Bytes remainder = blocks_.front().bytes.view.subspan(taken_size_);
-  const Bytes piece = remainder.first(std::min(remainder.size(), kPieceSize));
-  SharedBytes copy = SharedBytes::take(Buffer(piece.begin(), piece.end()));
+SharedBytes ContentStream::slice_piece() {
+  const SharedBytes remainder = blocks_.front().bytes.slice(taken_size_);
+  SharedBytes piece = remainder.slice(0, std::min(remainder.size(), kPieceSize));
   taken_size_ += piece.size();
   take_time_ = Clock::now();
   if (piece.size() == remainder.size()) {
@@ -69,7 +68,7 @@ SharedBytes ContentStream::copy_piece() {
     front_time_ = take_time_;
     if (probation_block_count_ > 0) --probation_block_count_;
   }
-  return copy;
+  return piece;
 }
 
 void ContentStream::start_read(const std::shared_ptr<Read>& read) {

@@ -8,8 +8,8 @@
 
 namespace haul::server {
 
-// It holds at most two blocks. The pieces are copies, so a blocked write keeps no block alive.
-// Thread-safe.
+// It holds at most two blocks. A piece keeps its block alive, so the caller copies it before it
+// waits for the client. Thread-safe.
 class ContentStream : public std::enable_shared_from_this<ContentStream> {
  public:
   using Clock = std::chrono::steady_clock;
@@ -42,7 +42,7 @@ class ContentStream : public std::enable_shared_from_this<ContentStream> {
   };
 
   void advance_stream(std::unique_lock<std::mutex> lock, BlockCallback callback);
-  SharedBytes copy_piece();
+  SharedBytes slice_piece();
   void start_read(const std::shared_ptr<Read>& read);
   [[nodiscard]] bool is_needed(const std::weak_ptr<Read>& read);
   void handle_block(const std::shared_ptr<Read>& read, Expected<SharedBytes> bytes);

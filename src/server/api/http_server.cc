@@ -22,6 +22,7 @@
 
 #include "base/time.h"
 #include "os/runtime/thread_attributes.h"
+#include "server/api/buffered_socket.h"
 
 namespace haul::server {
 namespace {
@@ -37,7 +38,8 @@ constexpr std::uint64_t kMaxBodySize = 64 * kKibibyte;
 constexpr auto kHandshakeTimeout = 10s;
 constexpr auto kProgressTimeout = 60s;
 // A client must read this much of a response within kProgressTimeout.
-constexpr std::size_t kWriteSize = 256 * kKibibyte;
+constexpr std::size_t kWriteSize = 128 * kKibibyte;
+constexpr std::size_t kMaxWriteOverhead = 2 * kKibibyte;  // A usual header, and TLS records.
 constexpr auto kTickInterval = 50ms;
 
 // What the connections of all listeners share. Used only on the HTTP thread.
@@ -67,7 +69,7 @@ class Connection : public std::enable_shared_from_this<Connection> {
   }
 
   void start_tls() {
-    tls_.emplace(socket_, *environment_.ssl_context);
+    tls_.emplace(buffered_socket_, *environment_.ssl_context);
     set_timeout(kHandshakeTimeout);
     tls_->async_handshake(
         asio::ssl::stream_base::server, [self = shared_from_this()](ErrorCode error) {
@@ -107,7 +109,7 @@ class Connection : public std::enable_shared_from_this<Connection> {
  private:
   template <typename Operation>
   void use_stream(Operation operation) {
-    tls_ ? operation(*tls_) : operation(socket_);
+    tls_ ? operation(*tls_) : operation(buffered_socket_);
   }
 
   void set_timeout(std::chrono::seconds timeout) {
@@ -192,56 +194,50 @@ class Connection : public std::enable_shared_from_this<Connection> {
     for (const auto& [name, value] : response.headers) header_.set(name, value);
     header_.content_length(response.body.size() + response.streamed_size);
     response_ = is_head_request_ ? HttpResponse{} : std::move(response);
-    request_next_block();
-    start_write([&](auto& stream, auto handler) { http::async_write(stream, header_, handler); });
+    output_.reserve(std::min(response_.body.size(), kWriteSize) + kMaxWriteOverhead);
+    ErrorCode error;
+    use_stream([&](auto& stream) { http::write(stream, header_, error); });
+    error ? close() : write_body();
   }
 
-  // The next block is read while the current one is written.
-  void request_next_block() {
+  // While the client is slow, only `output_` waits, and no block of a streamed response.
+  void write_body() {
+    const asio::const_buffer part(response_.body.view.data(),
+                                  std::min(response_.body.size(), kWriteSize));
+    ErrorCode error;
+    use_stream([&](auto& stream) { asio::write(stream, part, error); });
+    response_.body =
+        part.size() < response_.body.size() ? response_.body.slice(part.size()) : SharedBytes();
+    if (error || !is_peer_valid()) return close();  // A revocation also ends a running download.
+    set_timeout(kProgressTimeout);
+    asio::async_write(socket_, output_.data(),
+                      [self = shared_from_this()](ErrorCode write_error, std::size_t /*size*/) {
+                        if (!write_error) self->continue_response();
+                      });
+  }
+
+  void continue_response() {
+    output_.clear();
+    if (response_.body.size() > 0) return write_body();
     if (response_.streamed_size > 0)
-      response_.read_block(bind_to_thread(&Connection::handle_block));
+      return response_.read_block(bind_to_thread(&Connection::handle_block));
+    response_ = {};
+    output_.shrink_to_fit();
+    header_.keep_alive() ? read_request() : close();
   }
 
   void handle_block(Expected<SharedBytes> block) {
-    next_block_ = std::move(block);
-    if (!is_writing_) write_body();
-  }
-
-  void write_body() {
-    if (response_.body.size() == 0) {
-      if (response_.streamed_size == 0) {
-        response_ = {};
-        return header_.keep_alive() ? read_request() : close();
-      }
-      if (!next_block_) return;
-      if (!*next_block_) return close();
-      response_.body = **std::exchange(next_block_, std::nullopt);
-      HAUL_CHECK(response_.body.size() > 0 && response_.body.size() <= response_.streamed_size);
-      response_.streamed_size -= response_.body.size();
-      request_next_block();
-    }
-    const asio::const_buffer part(response_.body.view.data(),
-                                  std::min(response_.body.size(), kWriteSize));
-    response_.body = response_.body.slice(part.size());
-    start_write([&](auto& stream, auto handler) { asio::async_write(stream, part, handler); });
-  }
-
-  template <typename Write>
-  void start_write(Write write) {
-    if (!is_peer_valid()) return close();  // A revocation also ends a running download.
-    is_writing_ = true;
-    set_timeout(kProgressTimeout);
-    use_stream([&](auto& stream) {
-      write(stream, [self = shared_from_this()](ErrorCode error, std::size_t /*size*/) {
-        if (error) return;
-        self->is_writing_ = false;
-        self->write_body();
-      });
-    });
+    if (!block) return close();
+    HAUL_CHECK(block->size() > 0 && block->size() <= response_.streamed_size);
+    response_.streamed_size -= block->size();
+    response_.body = std::move(*block);
+    write_body();
   }
 
   Tcp::socket socket_;
-  std::optional<asio::ssl::stream<Tcp::socket&>> tls_;
+  boost::beast::flat_buffer output_;
+  BufferedSocket buffered_socket_{socket_, output_};
+  std::optional<asio::ssl::stream<BufferedSocket&>> tls_;
   asio::steady_timer timer_;
   asio::steady_timer tick_timer_;
   const std::shared_ptr<std::atomic<bool>> is_closed_ = std::make_shared<std::atomic<bool>>();
@@ -251,10 +247,8 @@ class Connection : public std::enable_shared_from_this<Connection> {
   std::optional<http::request_parser<http::string_body>> parser_;
   bool is_responding_ = false;
   bool is_head_request_ = false;
-  bool is_writing_ = false;
   http::response<http::empty_body> header_;
   HttpResponse response_;  // Its body and streamed_size hold what is not yet written.
-  std::optional<Expected<SharedBytes>> next_block_;
 };
 
 struct Listener {
