@@ -46,6 +46,12 @@ before, 0.27 to 0.88 after). Two runs side by side on the idle host grew by 223 
 Charging every allocation to one counter would be exact, but puts a shared
 write on the packet path; it was not built.
 
+## Two buffers have a minimum
+
+Downloads need two blocks, 8 MiB, and exports one part, 16 MiB by default. The test of the sum used their shares instead. The true sum at a limit of 64 MiB was 98% without an archive, and 120% with one.
+What a minimum exceeds its share by now comes off the other buffers, which gives 88% and 89%. With the default part size, nothing changes from 400 MiB on, or without an archive from 272 MiB on.
+At 64 MiB with an archive, the other buffers have 40% of their former size. A smaller part was rejected, since the operator sets it, and S3 needs 5 MiB.
+
 ## Incomplete records can fill the budget
 
 With a limit of 64 MiB, 2,000 connections at 50 kbit/s each held part of a TLS record, and the segments

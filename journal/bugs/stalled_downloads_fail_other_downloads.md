@@ -12,4 +12,8 @@ request gets no response meanwhile.
 
 **Rejected.** Serving the first block of a download first: new downloads could starve running ones. A shorter hold: each slow client would read its block more often.
 
-**Open.** A larger download still waits behind the slow ones of the same holder or, if it is exported, behind all that read the archive.
+**Larger downloads** still waited behind the slow ones of the same holder. A response that has had to free its blocks now waits in a group of slow ones, until it has taken two blocks in time.
+Before that, 100 ms without a write suffice to free them, so each new slow client delays the others once, by about 0.1 s. Serving the newest request first was rejected: many fast downloads would
+starve the oldest. Tests: `test_stalled_downloads_do_not_fail_a_large_download_with_the_same_certificate` and `ContentStreamTest`.
+
+**What remains.** Below a limit of about 370 MiB only two blocks fit, and slow readers of the disks and of the archive together can hold both for a second at a time.

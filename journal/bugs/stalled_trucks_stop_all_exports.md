@@ -14,8 +14,12 @@ preempted ones in a row is. A reserve for small files helps only those. Streamin
 
 **Cost.** Such a slow archive may get only half of its former rate, and repeated bodies. A part that is preempted four times restarts its multipart upload.
 
-**What remains.** With memory for one part, a stalled write is sometimes protected, and then delays the others until its timeouts. Writes to a directory and reads are not preempted, and
-stalled trucks can still hold all `concurrency` slots for multipart uploads.
+**What remains.** With memory for one part, a stalled write is sometimes protected, and then delays the others until its timeouts. Writes to a directory and reads are not preempted.
+
+**Slots.** Three stalled trucks could also hold all `concurrency` slots for multipart uploads, while each had memory and none was preempted. If no part and no export of a class ends for 10 s
+while a truck has no slot, the running exports now give up their slots and continue, up to 64 of them. Preempting for a slot was rejected, since it misses requests without a body. More slots
+from the start would let a backlog's files share the uplink, and all end later. Tests: `StalledMultipartUploadsGiveUpTheirSlots` and `SlowMultipartUploadsKeepTheirSlots`.
 
 **Test.** `ExportTest.StalledWritesThatFillTheMemoryArePreempted` and `AnArchiveThatAnswersEveryWriteSlowlyGetsEveryFile`, and the script of this name.
-`HoldsNoMorePartsThanTheBudget` now counts the parts in transit at one time, since preempted ones are sent again.
+`HoldsNoMorePartsThanTheBudget` now counts the parts in transit at one time, since preempted ones are sent again, and bounds those repetitions by one for each 5 s.
+`SendsNoStalledPartAgainUnlessAnotherTruckWaits` allows none.
