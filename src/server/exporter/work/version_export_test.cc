@@ -441,9 +441,10 @@ TEST_F(ExportTest, StalledMultipartUploadsGiveUpTheirSlots) {
       return RequestFault{kind == stalled_kind && key.starts_with("stalled-") ? 1h : 0h};
     };
     replace_disk();
-    for (int index = 0; index < 9; ++index) {
+    // They get 5, 2 and 1 of the 8 slots.
+    for (int index = 0; index < 18; ++index) {
       save_file(make_test_file(std::to_string(index), kMebibyte + 1, 1,
-                               fmt::format("stalled-{}", index % 3)));
+                               fmt::format("stalled-{}", index / 6)));
     }
     run_for(1s);
     const TestFile file =
