@@ -29,9 +29,33 @@ proposal: it spares the purge of an ordinary file its read, and now stops after 
 | Events of 3,000 versions, without an archive | 178 MiB, 0.3 s; 830 events after 61 s | 67 MiB, 0.2 s | 25 s |
 | The same with 29,800 | not run | 143 MiB, 0.2 s | 886 events after 60 s |
 
-**What remains.** Memory is linear, but the work is one listing per batch of concurrent requests: a few hundred exports or purges, and about 20 events. A backlog of N versions
-therefore still reads N² / batch records, one page at a time. That slows only its own name: the 29,800 versions were exported at 230 a second, but their events went at only
-15. A single new version costs one listing of its name. Linear work needs an index by hash and by completion count, or a listing that serves later events, which
-`models/repeated_event.m` would have to permit. Neither was tried.
+That made memory linear, but left one listing per batch of concurrent requests, so a backlog of N versions read N² / batch records. The 29,800 versions were exported at 230 a second, and their
+events went at 15.
+
+## Surveys
+
+An export or an event needs a listing that starts after its own version's commit, and both models let it act on that listing any time later. So one listing can serve a whole backlog, once the
+versions are known to be committed before it. `NameSurveys` lists a name twice when 8 requests within a second need a listing:
+
+1. The first pass keeps a fingerprint of each committed version with pending work.
+2. The second notes which of them share a hash, and whether the name has a repeated save.
+
+A request then reads only its own version. It uses the survey if its completions and tombstone are unchanged, and lists as before otherwise. A survey keeps no other version's state, so a name
+with a repeated save still lists for its events: an old state could announce a removed version. Exports use no survey while the index is incomplete. A survey takes about 100 bytes per version, up to a
+tenth of the replica's buffer, and lasts for a minute or 20 times its own duration.
+
+**Rejected.** One pass: pages are no snapshot, so it can pass a sibling's key before either version is committed. A suffix on every key of a long name changes documented keys.
+
+**Measured** with release builds, three servers on four processors of a loaded host, and a directory target; one run each, on 29,933 versions of up to 30 kB.
+
+| | Shared listings | Surveys |
+|---|---|---|
+| Exports per second | 616 | 2,331 |
+| Their processor time | 117 s | 39 s |
+| Events per second | 32, in the first minute | 871, to a receiver in Python |
+
+**What remains.** Purges still share listings by batch, since each needs one that follows its search of the archive. A single new version costs one listing of its name. `haul send` also slows down
+with the versions of its name: 7,350 commands took 14 minutes, with each server using most of a processor. That was not profiled. The 29,933 versions, whose ordinals the client supplied as an agent does, were
+saved at 1,000 a second.
 
 **Tests.** `VersionReadTest` counts the records that a replica sends. `ExportTest.ReadsTheSiblingsOnlyToChooseTheKey`.
