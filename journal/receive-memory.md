@@ -48,9 +48,9 @@ write on the packet path; it was not built.
 
 ## Two buffers have a minimum
 
-Downloads need two blocks, 8 MiB, and exports one part, 16 MiB by default. The test of the sum used their shares instead. The true sum at a limit of 64 MiB was 98% without an archive, and 120% with one.
-What a minimum exceeds its share by now comes off the other buffers, which gives 88% and 89%. With the default part size, nothing changes from 400 MiB on, or without an archive from 272 MiB on.
-At 64 MiB with an archive, the other buffers have 40% of their former size. A smaller part was rejected, since the operator sets it, and S3 needs 5 MiB.
+Downloads need two blocks, 8 MiB, and exports one part, 16 MiB by default. The test of the sum used their shares instead. The true sum at a limit of 64 MiB was 120% with an archive. Without one it is just below 95%, since exports use nothing.
+With an archive, what a minimum exceeds its share by now comes off the other buffers, which gives 89%. With the default part size, nothing changes from 400 MiB on.
+At 64 MiB, the other buffers have 40% of their former size. A smaller part was rejected, since the operator sets it, and S3 needs 5 MiB.
 
 ## Incomplete records can fill the budget
 

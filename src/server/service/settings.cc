@@ -104,13 +104,13 @@ unsigned count_usable_processors() {
 
 std::uint64_t StartupSettings::get_shared_memory() const {
   const std::uint64_t remainder = memory_limit - get_batch_memory();
+  // The unused share of exports then leaves room for the responses.
+  if (!export_config.directory && !export_config.s3) return remainder;
   const auto compute_excess = [&](std::uint64_t min_size, std::uint64_t divisor) {
     return min_size - std::min(min_size, remainder / divisor);
   };
-  const bool has_target = export_config.directory || export_config.s3;
-  const std::uint64_t excess =
-      compute_excess(kMinResponseMemory, kResponseMemoryDivisor) +
-      (has_target ? compute_excess(export_config.part_bytes, kExportMemoryDivisor) : 0);
+  const std::uint64_t excess = compute_excess(kMinResponseMemory, kResponseMemoryDivisor) +
+                               compute_excess(export_config.part_bytes, kExportMemoryDivisor);
   // The other buffers fill three quarters of the result. A huge part_bytes must leave them some.
   return remainder - std::min(excess * 4 / 3, remainder * 2 / 3);
 }

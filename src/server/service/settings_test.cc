@@ -42,8 +42,7 @@ TEST(ServerSettingsTest, AllBuffersTogetherStayBelowTheMemoryLimit) {
           settings.store.index_cache_bytes + 2 * settings.store.journal_bytes +
           settings.cluster.node.max_replica_buffered_bytes * 9 / 8 +
           settings.startup.get_response_memory() + settings.cluster.node.max_retained_bytes +
-          (export_table.empty() ? export_config.max_buffer_bytes
-                                : export_config.get_buffer_bytes());
+          (export_table.empty() ? 0 : export_config.get_buffer_bytes());
       EXPECT_LT(buffer_bytes, limit_mib * kMebibyte * 95 / 100);
       EXPECT_GT(buffer_bytes, limit_mib * kMebibyte * 75 / 100);
       EXPECT_LT(settings.store.max_buffered_bytes, settings.startup.get_unsynced_memory());
