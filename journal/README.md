@@ -112,6 +112,8 @@ One file per design decision or [bug](#bugs), with its options, measurements and
 - [Few large uploads at once, and small files first](link-admission.md)
 - [Where the time goes at full size](where-the-time-goes.md)
 - [Admission under overload](admission.md)
+- [Trucks back off from an overloaded server](overload-backoff.md)
+- [Plain connections only when they can help](needless-handshakes.md)
 - [Predicted ACKs, and what remains of the packet path](predicted-acks.md)
 - [The back end's cost per byte and per file](back-end-cost.md)
 - [Shared writes between peers](peer-write-coalescing.md)
@@ -855,6 +857,7 @@ those written during the work on 0.2.1 are in `tests/reproductions` of commits 9
 - [A starting server admitted a revoked operator](bugs/starting_server_admits_revoked_operator.md)
 - [A starting server told older commands that there are no trucks](bugs/starting_server_denies_trucks_to_old_client.md)
 - [On a starved host, the test of interface changes sees a second Open](bugs/starved_host_reopens_upload_in_interface_test.md)
+- [Servers that were short of processor time committed nothing](bugs/starved_servers_commit_nothing.md)
 - [The status hid a failed removal from a group](bugs/status_hides_failed_removal_of_group.md)
 - [The status gives only the id of a removed server of 0.2.0](bugs/status_omits_name_of_removed_old_server.md)
 - [A piped upload failed when it moved to another server](bugs/stdin_upload_lost_on_server_change.md)
@@ -924,6 +927,7 @@ those written during the work on 0.2.1 are in `tests/reproductions` of commits 9
 - [An upgraded agent kept its rejection of a new key](bugs/upgraded_agent_keeps_rejection.md)
 - [Replacement servers with uploads, or without an answer from the archive, denied its files](bugs/upload_under_wrong_prefix_hides_archive.md)
 - [After a failover to a slower link, an urgent file waited for queued bytes](bugs/urgent_file_waits_behind_backlog_after_failover.md)
+- [An urgent file waited behind its own truck's throttled bytes](bugs/urgent_file_waits_behind_own_backlog.md)
 - [Logs with a priority starved the other logs](bugs/urgent_logs_starve_other_logs.md)
 - [`archive verify` neither repairs an unreadable object nor records its loss](bugs/verification_ignores_unreadable_object.md)
 - [A move's verification ignored kept objects](bugs/verify_ignores_kept_objects.md)
