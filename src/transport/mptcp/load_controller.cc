@@ -32,9 +32,10 @@ constexpr std::size_t kMaxLimitedWindowSize = 256 * kKibibyte;
 // For one median. A few stalled modems must not decide it.
 constexpr std::size_t kMinQueueDelayCount = 5;
 constexpr std::size_t kMaxQueueDelayCount = 255;
-// From this median on, openers take their subflows for silent. Each gives one sample per interval.
+// From this delay on, openers take their subflows for silent.
 constexpr Duration kCriticalQueueDelay = 250ms;
-constexpr std::size_t kMinCommonQueueDelayCount = 24;
+// A subflow gives at most one sample per interval. The trucks of one cell give fewer than this.
+constexpr std::size_t kMinCommonQueueDelayCount = 128;
 
 }  // namespace
 
@@ -63,8 +64,11 @@ void LoadController::finish_sample() {
   const auto median = queue_delays_.begin() + std::ssize(queue_delays_) / 2;
   std::ranges::nth_element(queue_delays_, median);
   sample_->queue_delay = *median;
-  if (queue_delays_.size() >= kMinCommonQueueDelayCount && *median > kCriticalQueueDelay)
-    common_queue_delay_ = *median;
+  if (queue_delays_.size() >= kMinCommonQueueDelayCount) {
+    const auto quartile = queue_delays_.begin() + std::ssize(queue_delays_) / 4;
+    std::ranges::nth_element(queue_delays_, quartile);
+    if (*quartile > kCriticalQueueDelay) common_queue_delay_ = *quartile;
+  }
   queue_delays_.clear();
 }
 

@@ -39,7 +39,7 @@ class LoadController {
   }
   // Of the last interval, if it was critical; otherwise 0.
   [[nodiscard]] Duration get_backlog_delay() const { return backlog_delay_; }
-  // The median of the last interval, if many subflows share a critical one; otherwise 0.
+  // The lower quartile of the last interval, if many subflows share a critical one; otherwise 0.
   [[nodiscard]] Duration get_common_queue_delay() const { return common_queue_delay_; }
   // Of each subflow.
   [[nodiscard]] std::size_t get_max_window_size() const { return max_window_size_; }

@@ -61,5 +61,18 @@ TEST(ProbeTest, BacksOffWhileTheServerAnswersOnNoSubflow) {
   EXPECT_LE(probe_count, 10);
 }
 
+TEST(CommonQueueDelayTest, NeedsMostOfManySubflows) {
+  const auto measure_delay = [](int late_count, int prompt_count) {
+    LoadController load;
+    for (int index = 0; index < late_count + prompt_count; ++index)
+      load.record_queue_delay(index < late_count ? 400ms : 10ms);
+    load.finish_interval(0, 1000);
+    return load.get_common_queue_delay();
+  };
+  EXPECT_EQ(measure_delay(60, 0), 0s);
+  EXPECT_EQ(measure_delay(140, 100), 0s);
+  EXPECT_EQ(measure_delay(200, 40), 400ms);
+}
+
 }  // namespace
 }  // namespace haul::mptcp

@@ -19,6 +19,7 @@ struct Path {
   }
   // A path that cannot join has no other sample.
   void record_handshake_rtt(Duration rtt) {
+    history.handshake_rtt = rtt;
     if (history.min_rtt == 0s || rtt < history.min_rtt) history.min_rtt = rtt;
   }
 

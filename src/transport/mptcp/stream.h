@@ -56,6 +56,7 @@ struct PathStatus {
   SocketAddress remote_address;
   Duration smoothed_rtt{};
   Duration min_rtt{};
+  Duration handshake_rtt{};  // Of the last race or refused join; 0 without one.
   std::uint64_t congestion_window = 0;
   std::uint64_t bytes_in_flight = 0;
   double bandwidth_estimate = 0;  // Payload bytes per second; kept after the subflow closes.

@@ -86,6 +86,25 @@ TEST_F(DeferredLinkTest, ALinkThatIsTooLongForAFailoverConnectsAtOnce) {
   EXPECT_EQ(get_counters().opened_connection_count, 2U);
 }
 
+TEST_F(DeferredLinkTest, ALinkThatHasBecomeTooLongConnectsAtOnce) {
+  client_config_.idle_timeout.reset();
+  emulator::PathConfig modem = make_path(20, 60ms, {kStrip});
+  modem.rtt_steps = {{5s, 800ms}};
+  start_hosts({make_path(20, 50ms), modem});
+  run_until(40s);
+  enqueue_file("file", 10'000);
+  run_until(40010ms);
+  EXPECT_EQ(get_counters().opened_connection_count, 2U);
+}
+
+TEST_F(DeferredLinkTest, APoolThatStaysBusyConnectsOnEveryLink) {
+  connect_pool(20);
+  servers_[0].ingest->blocked_name = "file";
+  enqueue_file("file", 10'000);
+  run_until(11s);
+  EXPECT_EQ(get_counters().opened_connection_count, 2U);
+}
+
 // The connection holds megabytes of "clip" when its fast path fails.
 class BacklogFailoverTest : public ClientPathTest {
  protected:

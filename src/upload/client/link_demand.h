@@ -24,6 +24,7 @@ class LinkDemand {
                                                  const PoolState& pool) const;
 
   TimePoint limit_start_time_ = kNever;
+  TimePoint busy_start_time_ = kNever;
   bool has_waited_ = false;  // Since the queue was empty.
   bool needs_every_link_ = false;
 };

@@ -120,7 +120,12 @@ bool ServerConnections::is_stalled(TimePoint time) const {
 }
 
 bool ServerConnections::can_defer_link(TimePoint now, const Link& link) const {
+  const auto has_become_long = [&](const Member& member) {
+    const mptcp::PathStatus* path = member.connection->find_path(link.id);
+    return path != nullptr && path->handshake_rtt > kMaxDeferredLinkRtt;
+  };
   return !context_.needs_every_link && link.min_rtt > 0s && link.min_rtt <= kMaxDeferredLinkRtt &&
+         std::ranges::none_of(members_, has_become_long) &&
          std::ranges::any_of(members_, [&](const Member& member) {
            const Connection& connection = *member.connection;
            const ConnectionState state = connection.get_state(now);
