@@ -25,7 +25,7 @@ On separate machines, a queue of seconds in front of a server had the same effec
 ## Design
 
 - The mark is in the urgent pointer, like that of [deferred ACKs](predicted-acks.md). Older trucks ignore it. A middlebox that clears it leaves that truck without a backoff. No real firewall was tried.
-- The interval is twice the input delay, from 120 ms of it, or twice the median delay in the network, from 250 ms. It also grows with the age of a backlog in the host, since a full socket delays no further. It halves each second after.
+- The interval is twice the input delay, from 120 ms of it, or twice the delay in the network, if three quarters of at least 128 subflows see 250 ms. The median of 24 let one congested cell mark every truck. It also grows with the age of a backlog in the host, since a full socket delays no further. It halves each second after.
 - Each connection varies it by 25%. It bounds loss probes, timeouts, the silence of a subflow, probes and SYNs, and postpones replacement joins. An idle or waiting pool has a floor of 1 s without any mark.
 - The pool opens no further connection, and tries one other server at a time, 2 to 30 s apart. If that SYN/ACK is marked too, it sends no `ClientHello`.
 - The backoff ends 0.75 s and 1.5 intervals after the last mark, so a dead server is left.
@@ -50,6 +50,24 @@ I first took the small MTU for the largest item, from a capture during a collaps
 
 ## Costs
 
-FIGURES
+Against the code before this round's speed work, so with the changes to admission and ACKs. The simulations have the same fresh seeds.
+
+| | Before | After |
+|---|---|---|
+| `haul stress transport`: failures of 12,000 from 9100000 | 7 | 6 |
+| `haul stress stream`: of 4,000, with the backoff alone | 26 | 25 |
+| 150 roads over the ideal: median, p90; p90 of the longest gap | 1.051, 1.146; 0.77 s | 1.050, 1.146; 0.76 s |
+| The same with `--busy-server` | 1.052, 1.149; 0.77 s | 1.058, 1.153; 0.84 s |
+| 40 arrivals: median, worst | 1.015, 1.34 | 1.015, 1.34 |
+| The same with `--busy-server` | 1.019, 1.31 | 1.020, 1.30 |
+
+The three changes for a busy server account for 0.001 of that median and 0.05 s of that gap. With `--busy-server`, 6 of 6,000 transport seeds fail without them and 6 with them.
 
 While a server is marked, the loss of a path or of the server is noticed later, by up to its interval.
+
+## What remains
+
+- **The share of the capacity.** The 103 Mbit/s above are one run, before the new admission. With it, `starved_servers_commit_nothing.py` committed 67% and 78%, on a crowded host. The target is 80%.
+  The packet threads are saturated, and send a small record for every two data segments; heartbeats and receipts were not separated.
+- **SYNs are still read before they are dropped.** Trucks that have a connection send hardly any, so a socket filter was not built. But if 1,500 trucks lose their connections at once, they have no mark, and send 38,000 a second.
+  The rate then falls to a tenth for 15 s, and recovers. A filter would keep the established uploads running meanwhile, and would help against older trucks, which ignore the mark.

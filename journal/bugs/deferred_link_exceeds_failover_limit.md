@@ -6,6 +6,9 @@
 
 **Cause.** `ServerConnections::can_defer_link` uses the link's lowest RTT, and a link without a connection is not measured again.
 
-**Test.** `tests/test_deferred_link_failover.py`.
+**Fix.** A stream, and a pool that stays busy for 5 s, connect on every link. So does a link whose last refused join took over 150 ms; such joins repeat every 30 s.
+A small file can still meet an RTT that has risen since the last of them.
 
-**Open.**
+**Cost.** One handshake per stripped link in those cases.
+
+**Test.** `tests/test_deferred_link_failover.py` and `DeferredLinkTest`.
