@@ -4,9 +4,11 @@ import os
 import subprocess
 import time
 
+import pytest
+
 from harness import write_random_file
 from harness.monitoring import MonitoredServer
-from test_expected_failures import check_promise, expect_failure, poll_condition
+from test_expected_failures import check_promise, poll_condition
 
 FAST_FILE_SIZE = 100_000_000
 FAST_FILE_TIMEOUT_S = 20  # It takes under 1 s on an idle machine.
@@ -56,27 +58,25 @@ def check_fast_upload(server, feed_logs=lambda: None):
     assert server.fetch_sha256(path.name) == sha256
 
 
-@expect_failure()
-def test_slow_trucks_do_not_throttle_a_fast_one(testbed, has_trigger):
+def test_slow_trucks_do_not_throttle_a_fast_one(testbed):
     server = MonitoredServer(testbed, thread_count=1)
-    start_clip_uploads(server, 16, {"rate_mbit": 0.064 if has_trigger else 1, "rtt_ms": 100,
+    start_clip_uploads(server, 16, {"rate_mbit": 0.064, "rtt_ms": 100,
                                     "queue_ms": 1000})
     check_fast_upload(server)
 
 
-@expect_failure()
-def test_congested_cell_does_not_throttle_a_truck_outside_it(testbed, has_trigger):
+@pytest.mark.parametrize("cell_mbit", [2, 12])
+def test_congested_cell_does_not_throttle_a_truck_outside_it(testbed, cell_mbit):
     server = MonitoredServer(testbed, thread_count=1)
-    cell = {"rate_mbit": 2, "queue_ms": 1000} if has_trigger else {"rate_mbit": 100}
+    cell = {"rate_mbit": cell_mbit, "queue_ms": 1000}
     start_clip_uploads(server, 24, {"rate_mbit": 1, "rtt_ms": 60, "bottleneck": "cell"},
                        bottlenecks={"cell": cell})
     check_fast_upload(server)
 
 
-@expect_failure()
-def test_longer_rtt_of_slow_logs_does_not_throttle_a_fast_truck(testbed, has_trigger):
+def test_longer_rtt_of_slow_logs_does_not_throttle_a_fast_truck(testbed):
     server = MonitoredServer(testbed, thread_count=1)
-    rtt_steps = [{"at_s": 5, "rtt_ms": 600 if has_trigger else 60}]
+    rtt_steps = [{"at_s": 5, "rtt_ms": 600}]
     senders = start_other_trucks(server, 16, {"rtt_ms": 60, "rtt_steps": rtt_steps},
                                  ["-", "--name", "engine.log"])
     start_time = time.monotonic()

@@ -9,10 +9,13 @@
 namespace haul::mptcp {
 
 struct InputSample {
-  std::uint64_t byte_count = 0;  // Payload, with duplicates.
+  static constexpr Duration kShortDelay = 50ms;
+
+  std::uint64_t byte_count = 0;            // Payload, with duplicates.
+  std::uint64_t undelayed_byte_count = 0;  // Of those, with a queue delay below kShortDelay.
   // The mean of the sending connections. It includes the loss of their own links.
   double loss_fraction = 0;
-  // The median of tcp::QueueDelayEstimator's results, whenever enough new ones have accumulated.
+  // The median of the queue delays that are from others, whenever enough new ones exist.
   std::optional<Duration> queue_delay;
 };
 

@@ -21,6 +21,7 @@ class LoadController {
   // `sending_count` is the number of connections that are sending data.
   void record_input_delay(Duration delay, std::size_t sending_count);
   void record_payload(std::size_t byte_count) { sample_sum_.byte_count += byte_count; }
+  void record_undelayed_payload(std::size_t size) { sample_sum_.undelayed_byte_count += size; }
   // Call it at most once per interval for each connection.
   void record_loss(double fraction);
   void record_queue_delay(Duration delay);

@@ -46,7 +46,12 @@ bool SegmentProcessor::process_segment() {
     handle_reset();
   }
   if (arrival_.verdict != tcp::Verdict::kAccept) return false;
-  if (arrival_.queue_delay) state_.context.load.record_queue_delay(*arrival_.queue_delay);
+  if (const std::optional<tcp::QueueDelay>& delay = arrival_.queue_delay) {
+    LoadController& load = state_.context.load;
+    if (delay->is_from_others) load.record_queue_delay(delay->duration);
+    if (delay->duration < InputSample::kShortDelay)
+      load.record_undelayed_payload(segment_.payload.size());
+  }
 
   if (subflow_.state == SubflowState::kJoining) connection_.complete_join(now_, subflow_);
   const bool has_dss = options_.dss && !is_in_first_flight();

@@ -55,7 +55,7 @@ Arrival Flow::handle_segment(TimePoint now, const wire::Segment& segment) {
 
   const Range range{next_offset + distance, next_offset + distance + segment.payload.size()};
   const bool is_in_window = distance >= 0 || range.end > next_offset;
-  std::optional<Duration> queue_delay;
+  std::optional<QueueDelay> queue_delay;
   if (const auto& timestamps = segment.options.timestamps) {
     const std::int64_t age = -get_wrapped_distance(recent_timestamp_, timestamps->value);
     // PAWS (RFC 7323 section 5), with a margin for reordering. A wrap takes far longer.
@@ -65,7 +65,7 @@ Arrival Flow::handle_segment(TimePoint now, const wire::Segment& segment) {
       echo_timestamp_ = timestamps->value;
       if (is_in_window) recent_timestamp_ = timestamps->value;
     }
-    queue_delay = queue_delay_.add_timestamp(now, timestamps->value);
+    queue_delay = queue_delay_.add_segment(now, timestamps->value, segment.payload.size());
   }
   const bool is_empty = range.size() == 0 && !segment.has_flag(wire::kFin);
   if (is_empty && distance < 0) receiver_.request_ack();

@@ -21,8 +21,8 @@ struct Arrival {
   std::uint64_t window = 0;
   // False for a keepalive or a duplicate, of which only the acknowledgement counts.
   bool is_in_window = false;
-  bool is_answer = false;               // See Sender::handle_ack().
-  std::optional<Duration> queue_delay;  // See QueueDelayEstimator.
+  bool is_answer = false;                 // See Sender::handle_ack().
+  std::optional<QueueDelay> queue_delay;  // With timestamps.
 };
 
 // The caller stores payload and then records it in the receiver, since only it knows whether the

@@ -9,13 +9,16 @@ namespace {
 constexpr std::uint32_t kMillisecondsPerDriftStep = 2000;
 // A longer delay follows a suspension of the peer, or another clock rate.
 constexpr std::uint32_t kMaxQueueDelayMilliseconds = 10'000;
+// A full segment alone takes 180 ms at 64 kbit/s.
+constexpr std::size_t kMaxShortPayloadSize = 256;
 
-// Longer than a full segment takes at 0.1 Mbit/s, and shorter than a radio's inactivity timer.
+// Longer than the gaps within a burst, and shorter than a radio's inactivity timer.
 bool is_short_pause(std::uint32_t gap_ms) { return gap_ms >= 150 && gap_ms <= 5000; }
 
 }  // namespace
 
-std::optional<Duration> QueueDelayEstimator::add_timestamp(TimePoint now, std::uint32_t timestamp) {
+QueueDelay QueueDelayEstimator::add_segment(TimePoint now, std::uint32_t timestamp,
+                                            std::size_t payload_size) {
   const auto now_ms = static_cast<std::uint32_t>(now.time_since_epoch() / 1ms);
   const std::uint32_t send_gap_ms = timestamp - std::exchange(last_timestamp_, timestamp);
   const std::uint32_t arrival_gap_ms = now_ms - std::exchange(last_time_ms_, now_ms);
@@ -28,11 +31,11 @@ std::optional<Duration> QueueDelayEstimator::add_timestamp(TimePoint now, std::u
     base_time_ms_ = now_ms;
     delay_ms = 0;
   }
-  if (!std::exchange(has_base_, true) || !is_short_pause(send_gap_ms) ||
-      !is_short_pause(arrival_gap_ms)) {
-    return std::nullopt;
-  }
-  return std::chrono::milliseconds(delay_ms);
+  const bool has_predecessor_arrived = send_gap_ms >= std::exchange(last_delay_ms_, delay_ms);
+  return {std::chrono::milliseconds(delay_ms),
+          std::exchange(has_base_, true) && has_predecessor_arrived &&
+              is_short_pause(send_gap_ms) && is_short_pause(arrival_gap_ms) &&
+              payload_size <= kMaxShortPayloadSize};
 }
 
 }  // namespace haul::tcp

@@ -2,6 +2,8 @@
 
 #include <gtest/gtest.h>
 
+#include <optional>
+
 namespace haul::tcp {
 namespace {
 
@@ -9,10 +11,12 @@ class QueueDelayEstimatorTest : public testing::Test {
  protected:
   QueueDelayEstimatorTest() { send_segment(0s, 0s); }
 
-  std::optional<Duration> send_segment(Duration gap, Duration queue_delay) {
+  std::optional<Duration> send_segment(Duration gap, Duration queue_delay, std::size_t size = 0) {
     send_time_ += gap;
     timestamp_ += gap / 1ms;
-    return estimator_.add_timestamp(send_time_ + 30ms + queue_delay, timestamp_);
+    const QueueDelay delay =
+        estimator_.add_segment(send_time_ + 30ms + queue_delay, timestamp_, size);
+    return delay.is_from_others ? std::optional(delay.duration) : std::nullopt;
   }
 
   TimePoint send_time_{1h};
@@ -26,6 +30,12 @@ TEST_F(QueueDelayEstimatorTest, OnlyASegmentAfterAShortPauseHasAResult) {
   EXPECT_EQ(send_segment(300ms, 110ms), std::nullopt);  // Likewise.
   EXPECT_EQ(send_segment(20s, 250ms), std::nullopt);    // The radio was idle.
   EXPECT_EQ(send_segment(1s, 0ms), 0ms);
+}
+
+TEST_F(QueueDelayEstimatorTest, TheTimeOnASlowLinkOfItsOwnHasNoResult) {
+  EXPECT_EQ(send_segment(1s, 180ms, 1400), std::nullopt);
+  send_segment(1ms, 900ms, 1400);
+  EXPECT_EQ(send_segment(180ms, 900ms), std::nullopt);
 }
 
 TEST_F(QueueDelayEstimatorTest, NeitherASlowClockNorASuspensionLooksLikeAQueue) {

@@ -14,6 +14,12 @@ constexpr Duration kPeerDelayLifetime = 2s;
 // Above the jitter of a cellular uplink, and below the time after which trucks probe a path.
 constexpr Duration kTargetQueueDelay = 100ms;
 constexpr Duration kQueueDelayLifetime = 1s;
+constexpr Duration kBaseQueueDelayTime = 10s;
+// Bytes per second. Less input congests no server's link, and its delay is the trucks' own.
+constexpr double kMinCongestingRate = 250'000;
+// Longer than a batch, and than the first bytes of a burst of trucks that are told to wait.
+constexpr Duration kMaxStallDuration = 1500ms;
+constexpr double kStalledReleaseFraction = 0.25;
 // For a shorter queue, which shows at least the second value while it drops packets.
 constexpr double kTargetLossFraction = 0.04;
 constexpr Duration kMinDroppingQueueDelay = 2ms;
@@ -39,6 +45,7 @@ void LinkMonitor::record_release(std::uint64_t byte_count, Duration peer_delay) 
 
 void LinkMonitor::record_input_sample(const mptcp::InputSample& sample) {
   input_.byte_count += sample.byte_count;
+  input_.undelayed_byte_count += sample.undelayed_byte_count;
   input_.loss_fraction = sample.loss_fraction;
   if (sample.queue_delay) input_.queue_delay = sample.queue_delay;
 }
@@ -48,7 +55,13 @@ void LinkMonitor::finish_interval(TimePoint now, Duration elapsed, double sendin
   const mptcp::InputSample input = std::exchange(input_, {});
   update_average(input_rate_, static_cast<double>(input.byte_count) / to_seconds(elapsed), elapsed,
                  kInputAveragingTime);
+  update_average(undelayed_rate_,
+                 static_cast<double>(input.undelayed_byte_count) / to_seconds(elapsed), elapsed,
+                 kInputAveragingTime);
   update_average(loss_fraction_, input.loss_fraction, elapsed, kInputAveragingTime);
+  const bool is_stalled =
+      input_rate_ >= kMinCongestingRate && release_rate_ < kStalledReleaseFraction * input_rate_;
+  stall_duration_ = is_stalled ? stall_duration_ + std::min(elapsed, kInputAveragingTime) : 0s;
   update_queue_delay(now, input.queue_delay);
   update_capacity(now, sending_load);
 }
@@ -67,9 +80,25 @@ void LinkMonitor::update_peer_delay(TimePoint now, Duration elapsed) {
 // One long sample may follow a pause of the process.
 void LinkMonitor::update_queue_delay(TimePoint now, std::optional<Duration> sample) {
   if (now - queue_delay_time_ > kQueueDelayLifetime) queue_delay_ = last_queue_delay_sample_ = 0s;
+  if (now - queue_delay_time_ > kBaseQueueDelayTime) long_delay_start_time_ = now;
   if (!sample) return;
   queue_delay_time_ = now;
   queue_delay_ = std::min(*sample, std::exchange(last_queue_delay_sample_, *sample));
+  update_base_queue_delay(now);
+}
+
+// A delay that fewer senders do not lower has another cause, such as a longer route.
+void LinkMonitor::update_base_queue_delay(TimePoint now) {
+  if (now - long_delay_start_time_ >= kBaseQueueDelayTime && stall_duration_ == 0s)
+    base_queue_delay_ = std::min(min_long_delay_, queue_delay_);
+  base_queue_delay_ = std::min(base_queue_delay_, last_queue_delay_sample_);
+  min_long_delay_ = std::min(min_long_delay_, queue_delay_);
+  if (queue_delay_ - base_queue_delay_ > kTargetQueueDelay / 2 &&
+      now - long_delay_start_time_ < kBaseQueueDelayTime) {
+    return;
+  }
+  long_delay_start_time_ = now;
+  min_long_delay_ = Duration::max();
 }
 
 void LinkMonitor::update_capacity(TimePoint now, double sending_load) {
@@ -90,11 +119,18 @@ void LinkMonitor::update_capacity(TimePoint now, double sending_load) {
   capacity_time_ = now;
 }
 
-// Below the capacity, or without a shared queue, the loss is that of the trucks' own links.
 double LinkMonitor::get_input_congestion() const {
+  if (input_rate_ < kMinCongestingRate) return 0;
+  // Connections that start behind a full queue cannot measure it.
+  if (stall_duration_ >= kMaxStallDuration) return 2;
+  const Duration delay = std::max<Duration>(queue_delay_ - base_queue_delay_, 0s);
+  // Below the capacity, or without a shared queue, the loss is that of the trucks' own links.
   const bool is_loss_shared = capacity_ > 0 && input_rate_ >= capacity_ / kCapacityRateFactor &&
                               queue_delay_ >= kMinDroppingQueueDelay;
-  return std::max(to_seconds(queue_delay_) / to_seconds(kTargetQueueDelay),
+  // A queue that most bytes bypass is that of a cell or a depot.
+  if (delay > kTargetQueueDelay && 2 * std::min(undelayed_rate_, release_rate_) > input_rate_)
+    return 0;
+  return std::max(to_seconds(delay) / to_seconds(kTargetQueueDelay),
                   is_loss_shared ? loss_fraction_ / kTargetLossFraction : 0);
 }
 

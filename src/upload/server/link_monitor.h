@@ -31,6 +31,7 @@ class LinkMonitor {
  private:
   void update_peer_delay(TimePoint now, Duration elapsed);
   void update_queue_delay(TimePoint now, std::optional<Duration> sample);
+  void update_base_queue_delay(TimePoint now);
   void update_capacity(TimePoint now, double sending_load);
 
   // In this interval.
@@ -43,10 +44,16 @@ class LinkMonitor {
   TimePoint peer_delay_time_;
 
   double input_rate_ = 0;
+  double undelayed_rate_ = 0;  // A part of it.
   double loss_fraction_ = 0;
   Duration queue_delay_{};
   Duration last_queue_delay_sample_{};
   TimePoint queue_delay_time_;
+  Duration stall_duration_{};    // For which little of the input has been released.
+  Duration base_queue_delay_{};  // That the limit has not removed.
+  // Since the excess over that base was last short.
+  TimePoint long_delay_start_time_;
+  Duration min_long_delay_{};
 
   // The input rate that a higher load has not raised; 0 while it is unknown.
   double capacity_ = 0;

@@ -22,13 +22,14 @@ class PipelineLimitTest : public testing::Test {
     }
   }
 
-  // Nothing is released. Returns the number of pools that send at the end.
+  // Returns the number of pools that send at the end.
   std::size_t run_with_input(Duration duration, const mptcp::InputSample& sample,
                              std::size_t pool_count) {
     std::size_t sending_count = 0;
     for (const TimePoint end_time = now_ + duration; now_ < end_time; now_ += kStep) {
       sending_count = std::min(limit_.get_link_limits().bulk_count, pool_count);
       limit_.get_links().record_input_sample(sample);
+      if (releases_input_) limit_.get_links().record_release(sample.byte_count, 0s);
       limit_.update_limit(
           now_, {.bulk_count = sending_count, .waiting_count = pool_count - sending_count});
     }
@@ -53,6 +54,7 @@ class PipelineLimitTest : public testing::Test {
 
   TimePoint now_{1h};
   PipelineLimit limit_;
+  bool releases_input_ = true;
 };
 
 TEST_F(PipelineLimitTest, AShortDelayOrABriefOneOrFewPoolsCauseNoLimit) {
@@ -98,9 +100,30 @@ TEST_F(PipelineLimitTest, ABurstStartsWithFewPoolsAndIsAdmittedWithinSecondsOnId
 }
 
 TEST_F(PipelineLimitTest, AQueueInFrontOfTheServerStartsTheLimitWithoutARelease) {
+  releases_input_ = false;
   EXPECT_LT(run_with_input(5s, {.byte_count = 40'000, .queue_delay = 130ms}, 300), 16U);
   EXPECT_TRUE(limit_.get_pool_share());
   EXPECT_TRUE(limit_.get_link_limits().is_saturated);
+}
+
+TEST_F(PipelineLimitTest, ADelayWithLittleInputOrBesideMostBytesCausesNoLimit) {
+  EXPECT_EQ(run_with_input(5s, {.byte_count = 1000, .queue_delay = 340ms}, 300), 300U);
+  run_with_input(2s, {.byte_count = 1'000'000}, 300);
+  run_with_input(5s, {.byte_count = 1'000'000, .undelayed_byte_count = 900'000, .queue_delay = 1s},
+                 300);
+  EXPECT_FALSE(limit_.get_pool_share());
+}
+
+TEST_F(PipelineLimitTest, ALimitThatDoesNotLowerTheDelayEnds) {
+  const mptcp::InputSample sample{.byte_count = 1'000'000, .queue_delay = 340ms};
+  EXPECT_LT(run_with_input(5s, sample, 100), 100U);
+  EXPECT_EQ(run_with_input(20s, sample, 100), 100U);
+  EXPECT_FALSE(limit_.get_pool_share());
+}
+
+TEST_F(PipelineLimitTest, InputThatDoesNotCommitStartsTheLimitWithoutADelay) {
+  releases_input_ = false;
+  EXPECT_LT(run_with_input(5s, {.byte_count = 60'000, .undelayed_byte_count = 60'000}, 300), 16U);
 }
 
 TEST_F(PipelineLimitTest, OneLongQueueDelayCausesNoLimit) {
