@@ -122,7 +122,8 @@ def test_phases_show_the_tail_and_the_busy_threads(tmp_path):
     def make_usage(unix_s):
         return {"event": "usage", "role": "server", "index": 1, "unix_s": unix_s, "core_count": 2,
                 "cpu_s": {"idle": unix_s / 2}, "running_s": {"haul-shard": unix_s * 1.5},
-                "queued_s": {}, "sent_bytes": 0, "disk_written_bytes": 0, "disk_busy_s": 0}
+                "queued_s": {}, "sent_bytes": 0, "disk_written_bytes": 0, "disk_busy_s": 0,
+                "packets": {"Udp:InDatagrams": 7 * unix_s}}
 
     def make_sample(unix_s):
         return {"event": "sample", "unix_s": unix_s, "servers": [
@@ -138,3 +139,4 @@ def test_phases_show_the_tail_and_the_busy_threads(tmp_path):
     assert "truck saves (10): half, 90%, last at 5.0, 9.0, 10.0 s" in output
     assert "2.0, 6.0, 6.0 s\n  server 1: 1.50 of the mean work, 0.50 idle" in output
     assert "cores by thread: haul-shard 1.50" in output
+    assert "received and sent: 7.00 (at most 7.00) 0.00" in output

@@ -89,7 +89,7 @@ TEST_F(AdmissionTest, AWaitingTruckCountsAsBackloggedEverySecondAndFollowsARedir
   std::size_t backlogged_count = 0;
   bool should_redirect = false;
   server_hooks_.find_route = [&](const std::string&, ingest::SessionActivity activity) {
-    backlogged_count += activity == ingest::SessionActivity::kBacklogged ? 1 : 0;
+    backlogged_count += activity == ingest::SessionActivity::kWaiting ? 1 : 0;
     if (!should_redirect) return ingest::Route{};
     const bool is_first_server = servers_[1].server->get_counters().session_count == 0;
     return ingest::Route{1, {servers_[1].address, servers_[0].address}, is_first_server};

@@ -174,6 +174,7 @@ enum class SessionActivity : std::uint8_t {
   kIdle,
   kBusy,        // Ask once a second, since these calls measure the load.
   kBacklogged,  // As kBusy, and it waits for admission or has enough bytes left to justify a move.
+  kWaiting,     // As kBacklogged, without a recent commit: a move would restart its wait.
   kDelayed,     // Asks only for Route::should_stay, at any rate.
 };
 

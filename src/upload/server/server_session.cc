@@ -28,6 +28,7 @@ constexpr Duration kReplyChargeDelay = 5s;
 // On average; two reports may follow each other at once.
 constexpr Duration kMinReportInterval = 1s;
 constexpr Duration kRouteInterval = 1s;
+constexpr Duration kRecentCommitAge = 4s;
 constexpr Duration kIncompleteFlightTimeout = 500ms;  // Plus two round trips.
 constexpr Duration kRedirectionInterval = 5s;         // A truck tries for this long to follow one.
 // The time between receipts. A sender needs the shorter one to choose among its connections, and
@@ -526,9 +527,9 @@ void ServerSession::handle_route_timer(TimePoint now) {
 bool ServerSession::send_route(TimePoint now, bool is_redirection_only) {
   if (!shard_.hooks.find_route || now < next_route_time_) return false;
   using enum ingest::SessionActivity;
-  const bool was_busy = std::exchange(was_busy_, is_busy());
-  ingest::Route route = shard_.hooks.find_route(
-      tls_.get_peer().name, !was_busy ? kIdle : (has_backlog_ ? kBacklogged : kBusy));
+  ingest::SessionActivity activity = std::exchange(was_busy_, is_busy()) ? kBusy : kIdle;
+  if (has_backlog_) activity = commit_time_ > now - kRecentCommitAge ? kBacklogged : kWaiting;
+  ingest::Route route = shard_.hooks.find_route(tls_.get_peer().name, activity);
   if (is_redirection_only && !route.should_redirect) return false;
   // A late turn must not lower the rate of these calls.
   if (next_route_time_ <= now - kRouteInterval) next_route_time_ = now;

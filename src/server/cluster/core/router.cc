@@ -12,6 +12,8 @@ constexpr std::uint32_t kMaxRedirectionCount = 200;
 // The share of a surplus that moves in one second. The load figures take seconds to follow.
 constexpr double kBalancingGain = 0.25;
 constexpr double kBacklogGain = 0.5;
+// A moved truck joins the end of the other queue, which must then be far shorter.
+constexpr double kMinSurplusForWaitingSessions = 0.75;
 // Per view, as fast as the counts follow a move.
 constexpr double kMoveDecay = 0.92;
 constexpr double kBacklogMoveDecay = 0.82;
@@ -26,6 +28,10 @@ constexpr std::uint64_t kHighLoadViewCount = 40;
 
 std::uint32_t round_count(double count) { return static_cast<std::uint32_t>(std::lround(count)); }
 
+bool is_backlogged(SessionActivity activity) {
+  return activity == SessionActivity::kBacklogged || activity == SessionActivity::kWaiting;
+}
+
 void decay_counts(SessionCounts& counts) {
   counts.busy *= kMoveDecay;
   counts.backlogged *= kBacklogMoveDecay;
@@ -35,7 +41,7 @@ void decay_counts(SessionCounts& counts) {
 
 void SessionCounts::add_session(SessionActivity activity) {
   busy += activity == SessionActivity::kIdle ? 0 : 1;
-  backlogged += activity == SessionActivity::kBacklogged ? 1 : 0;
+  backlogged += is_backlogged(activity) ? 1 : 0;
 }
 
 void Router::set_view(std::shared_ptr<const Placement> placement,
@@ -100,7 +106,7 @@ std::optional<ServerId> Router::take_redirection(const ServerList& candidates,
   if (healthier != candidates.end()) {
     target = *healthier;
   } else if (is_busy) {
-    target = select_less_loaded_server(candidates, activity == SessionActivity::kBacklogged);
+    target = select_less_loaded_server(candidates, activity);
   }
   if (target) {
     --redirection_budget_;
@@ -113,7 +119,7 @@ std::optional<ServerId> Router::take_redirection(const ServerList& candidates,
 
 // Each busy session asks once a second, so the sum of the surpluses is a number of sessions.
 std::optional<ServerId> Router::select_less_loaded_server(const ServerList& candidates,
-                                                          bool is_backlogged) {
+                                                          SessionActivity activity) {
   const auto count_staying_sessions = [&](std::uint32_t ServerHealth::*field,
                                           double departing_count) {
     const std::uint32_t count = std::ranges::min(recent_healths_, {}, field).*field;
@@ -140,9 +146,13 @@ std::optional<ServerId> Router::select_less_loaded_server(const ServerList& cand
       other.backlog_session_count +=
           round_count(static_cast<double>(sender_count) * arriving->second.backlogged);
     }
-    best = std::max(best, {kBalancingGain * estimate_surplus(own, other), candidate});
-    if (is_backlogged)
-      best = std::max(best, {kBacklogGain * estimate_backlog_surplus(own, other), candidate});
+    const double backlog_surplus =
+        is_backlogged(activity) ? estimate_backlog_surplus(own, other) : 0;
+    if (activity == SessionActivity::kWaiting && backlog_surplus < kMinSurplusForWaitingSessions)
+      continue;
+    best = std::max({best,
+                     {kBalancingGain * estimate_surplus(own, other), candidate},
+                     {kBacklogGain * backlog_surplus, candidate}});
   }
   load_redirection_credit_ += best.first;
   if (load_redirection_credit_ < 1) return std::nullopt;

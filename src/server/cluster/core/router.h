@@ -47,7 +47,7 @@ class Router {
   std::optional<ServerId> take_redirection(const ServerList& candidates,
                                            ingest::SessionActivity activity);
   std::optional<ServerId> select_less_loaded_server(const ServerList& candidates,
-                                                    bool is_backlogged);
+                                                    ingest::SessionActivity activity);
 
   const ServerId self_;
   mutable std::mutex mutex_;

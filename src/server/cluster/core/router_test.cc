@@ -102,6 +102,16 @@ TEST_F(RouterTest, ManyServersTogetherSendAnIdleOneNoMoreThanTheirOwnBacklog) {
   EXPECT_LT(count, 1000);
 }
 
+TEST_F(RouterTest, WaitingSessionMovesOnlyToAFarShorterQueue) {
+  const ServerHealth own{
+      .cpu_percent = 100, .busy_session_count = 400, .backlog_session_count = 400};
+  set_healths(own, {.busy_session_count = 150, .backlog_session_count = 150});
+  EXPECT_EQ(count_redirections(400, SessionActivity::kWaiting), 0);
+  EXPECT_GT(count_redirections(40, SessionActivity::kBacklogged), 5);
+  set_healths(own, {});
+  EXPECT_GT(count_redirections(40, SessionActivity::kWaiting), 10);
+}
+
 TEST_F(RouterTest, SaturatedServerMovesNobodyToALongerBacklog) {
   set_healths({.cpu_percent = 100, .busy_session_count = 100, .backlog_session_count = 100},
               {.cpu_percent = 20, .busy_session_count = 200, .backlog_session_count = 200});
