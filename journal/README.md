@@ -290,6 +290,7 @@ those written during the work on 0.2.1 are in `tests/reproductions` of commits 9
 - [The damaged only copy of uncommitted bytes blocked a handoff (open)](bugs/damaged_uncommitted_copy_blocks_handoff.md)
 - [A damaged uncommitted tail makes the committed prefix unreadable (open)](bugs/damaged_uncommitted_tail_blocks_partial_get.md)
 - [The deadline is 61 s, or 66 s, rather than 60 s (no defect)](bugs/deadline_exceeds_60_seconds.md)
+- [The delay of some trucks throttled an idle server](bugs/delay_of_other_trucks_throttles_server.md)
 - [A delayed DELETE could destroy a version under a later hold](bugs/delayed_delete_outlasts_hold.md)
 - [A delayed listing replaced a later one](bugs/delayed_listing_replaces_later_one.md)
 - [A delayed release ended a later hold](bugs/delayed_release_ends_later_hold.md)

@@ -25,6 +25,8 @@ Most numbers come from the simulation: one server behind a drop-tail queue, with
 | The mean loss, with a baseline learned at the limit's minimum | Fixed the backlog. But 100 trucks with 3% loss on their own links took 15.0 instead of 6.5 s, and 200 slow ones with 8% took 81 instead of 21 |
 | The mean loss and delay, once 1.5 times the pools bring under 1.2 times the bytes | Both cases recovered. A burst of slow trucks still took 15 instead of 9 s, since their rejected first bytes looked like a plateau. On a noisy host no plateau was found |
 | **The median one-way delay of segments that follow a pause of 150 ms to 5 s** | Chosen, from TCP timestamps. Such a segment has not queued on its own link, nor woken a radio. Waiting trucks supply them |
+| The same without further evidence | [Throttled idle servers](bugs/delay_of_other_trucks_throttles_server.md) |
+| **Input of which under a quarter commits for 1.5 s** | Added for connections that start behind a full queue, and so cannot measure it |
 | **The loss, at a plateau and while that delay is at least 2 ms** | Kept for queues shorter than the delay's target of 100 ms |
 
 ## Steps
@@ -52,9 +54,25 @@ from each sender, and later behind 16 MB of repair reads.
 | The slower of two marked links yields, and repair shrinks its window while steps take over 300 ms | 26.3 s. **Rejected:** when all links were saturated, the trucks took the freed capacity. Three times the committed bytes were 111% of the link's bytes, so third copies fell behind for good |
 | The mark needs 1.5 s, and a copy yields only beside an unmarked link; with repair's window and the router's rule | **23.8 s**, and 92% |
 
+## Result
+
+`backlog_tail.py` on a busy host, one run per seed. The new builds also have the router's, the trucks' and the peers' changes of this release.
+
+| Case and seed | Last truck over the limit: before; after | Trucks with only small files, p99 in s: before; after |
+|---|---|---|
+| Shared 1, 2, 3 | 2.56, 2.22, 2.13; **1.47, 2.06, 1.64** | 6.9, 6.0, 5.1; 4.4, 4.5, 5.3 |
+| Unequal 2, 3 | 2.82, not run; 1.57, 1.55 | 14.7, not run; 5.3, 5.9 |
+| Equal 2 | Not run; 1.51 | Not run; 3.4 |
+| Tripled 2 | Not run; 1.42 | Not run; 3.9 |
+| Equal rates with 2 s of queue, 2 | 1.63; 1.22 | 6.1; 4.7 |
+
+Without a backlog, no pool was preempted. `shared` misses its target of 1.5 on two seeds, and still has commit gaps of 12 to 19 s. The slow servers cannot take three copies in under 1.65 times the limit.
+The small files' times include the 2 s over which they arrive.
+
 ## Costs
 
 - A burst on an idle server starts later. 100 fast trucks on one thread took 1.6 instead of 1.0 s, and 300 slow ones 11.3 instead of 9.1 s.
 - On a saturated link, large files have commit gaps of up to a round, where all used to crawl together.
-- If most of a thread's trucks share one depot's deep queue, the thread takes it for its own link.
+- A pool with a large upload waits as a whole, since `Admission` knows only priorities. On saturated links, a followed log beside a clip lagged by 5 to 8 s at the median, against 1.5 to 2 before.
+- If most of a thread's bytes share one depot's deep queue, the thread takes it for its own link.
 - While one replica's link is slow, files have two copies for longer.
