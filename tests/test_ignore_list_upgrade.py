@@ -2,9 +2,10 @@
 
 import unicodedata
 
+import pytest
+
 from harness import open_route
 from harness.agents import Agent
-from test_expected_failures import check_promise, expect_failure
 
 RULE = '[[rule]]\npattern = "*.mp4"\non_request = true\nexpendable = true\nmax_age = "2s"\n'
 
@@ -18,17 +19,17 @@ def check_file_is_kept(testbed, ignore_list, name):
     for size in 11, 12:
         agent.add_file(f"café-{size}.mp4", size)
         agent.wait_for_log(f"size={size} for rule.max_age")
-    check_promise(name in agent.list_files(), f"the agent deleted the unsaved {name}")
+    assert name in agent.list_files(), f"the agent deleted the unsaved {name}"
 
 
-@expect_failure()
+@pytest.mark.parametrize("has_trigger", [False, True])
 def test_negation_deletes_no_unsaved_file_of_a_subdirectory(testbed, has_trigger):
     """P8: without the trigger, the list also names the directory."""
     ignore_list = '["*", "!*.mp4"]' if has_trigger else '["*", "!*.mp4", "incidents/"]'
     check_file_is_kept(testbed, ignore_list, "incidents/crash.mp4")
 
 
-@expect_failure()
+@pytest.mark.parametrize("has_trigger", [False, True])
 def test_negation_deletes_no_unsaved_file_with_another_accent_encoding(testbed, has_trigger):
     """P8: without the trigger, the name has no accent."""
     name = unicodedata.normalize("NFD", "café.mp4" if has_trigger else "cafe.mp4")

@@ -7,4 +7,9 @@ After the upgrade, with the same configuration, the agent deletes it unsaved. So
 
 **Tests.** `tests/test_ignore_list_upgrade.py`.
 
-Open.
+**Fix.** The space reclaimer skips each file for which `IgnoreList::is_newly_selected()` holds: a bytewise match of the list, as in 0.3.0, ignores it or a parent. It is still uploaded or requested.
+`IgnoreListTest.IdentifiesTheSelectedFilesThatRelease030Ignored` has the cases.
+
+**Rejected.** Undoing the wider match: such files would never be uploaded, while `drain` exits with 0.
+
+**Cost.** These files take their space until they are saved. `["*", "!*/", "!*.mp4"]` makes those of subdirectories expendable, as it did in 0.3.0.

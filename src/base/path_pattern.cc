@@ -258,10 +258,9 @@ bool PathPattern::Glob::matches_path(const std::string& path, MatchUnit unit) co
           matches_utf8_glob(compose_accents(text).c_str(), compose_accents(subject).c_str()));
 }
 
-bool PathPattern::matches_entry(const std::string& path, bool is_directory) const {
+bool PathPattern::matches_entry(const std::string& path, bool is_directory, MatchUnit unit) const {
   return std::ranges::any_of(globs_, [&](const Glob& glob) {
-    return (is_directory || !glob.needs_directory) &&
-           glob.matches_path(path, MatchUnit::kCodePoint);
+    return (is_directory || !glob.needs_directory) && glob.matches_path(path, unit);
   });
 }
 

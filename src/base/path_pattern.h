@@ -28,7 +28,8 @@ class PathPattern {
   static PathPattern from_glob(std::string_view text);
 
   // Tests one directory entry, without its parents. `path` has no final slash.
-  [[nodiscard]] bool matches_entry(const std::string& path, bool is_directory) const;
+  [[nodiscard]] bool matches_entry(const std::string& path, bool is_directory,
+                                   MatchUnit unit = MatchUnit::kCodePoint) const;
   // Also true below a directory that the pattern names with a final slash or without a wildcard.
   [[nodiscard]] bool matches_file(const std::string& path,
                                   MatchUnit unit = MatchUnit::kCodePoint) const;

@@ -50,4 +50,17 @@ bool IgnoreList::is_ignored(const std::string& path, bool is_directory) const {
   return match != entries_.rend() && !match->is_negated;
 }
 
+bool IgnoreList::is_newly_selected(const std::string& path) const {
+  const auto is_new_entry = [this](const std::string& entry_path, bool is_directory) {
+    const auto match = std::find_if(entries_.rbegin(), entries_.rend(), [&](const Entry& entry) {
+      return entry.pattern.matches_entry(entry_path, is_directory, MatchUnit::kByte);
+    });
+    return match != entries_.rend() && !match->is_negated && !is_ignored(entry_path, is_directory);
+  };
+  for (std::size_t end = path.find('/'); end != std::string::npos; end = path.find('/', end + 1)) {
+    if (is_new_entry(path.substr(0, end), /*is_directory=*/true)) return true;
+  }
+  return is_new_entry(path, /*is_directory=*/false);
+}
+
 }  // namespace haul::agent

@@ -17,6 +17,9 @@ class IgnoreList {
   Expected<> add_pattern(std::string_view text, const PatternParser& parse = PathPattern::parse);
   // The last matching pattern decides. The caller does not descend into an ignored directory.
   [[nodiscard]] bool is_ignored(const std::string& path, bool is_directory) const;
+  // True if is_ignored() selects the file at `path`, or a parent, that release 0.3.0 ignored. A
+  // configuration does not tell for which release it was written, so no such file is expendable.
+  [[nodiscard]] bool is_newly_selected(const std::string& path) const;
 
  private:
   struct Entry {

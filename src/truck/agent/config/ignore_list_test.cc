@@ -51,6 +51,17 @@ TEST(IgnoreListTest, NegationAfterAnAsteriskAppliesInSubdirectories) {
     EXPECT_TRUE(is_file_ignored(make_list({"*", directory, "!*.mp4"}), "other/a.mp4"));
 }
 
+TEST(IgnoreListTest, IdentifiesTheSelectedFilesThatRelease030Ignored) {
+  EXPECT_TRUE(make_list({"*", "!*.mp4"}).is_newly_selected("video/a.mp4"));
+  EXPECT_TRUE(make_list({"*.mp4", "!caf\u00e9*"}).is_newly_selected("cafe\u0301.mp4"));
+  EXPECT_TRUE(make_list({"??"}).is_newly_selected("\u00e9/a.mp4"));
+  EXPECT_FALSE(make_list({"*", "!*.mp4"}).is_newly_selected("a.mp4"));
+  EXPECT_FALSE(make_list({"*", "!*/", "!*.mp4"}).is_newly_selected("video/a.mp4"));
+  EXPECT_FALSE(make_list({"*.mp4", "!caf\u00e9*"}).is_newly_selected("caf\u00e9.mp4"));
+  // A log that is rotated to an ignored name keeps its rule.
+  EXPECT_FALSE(make_list({"*.1"}).is_newly_selected("engine.log.1"));
+}
+
 TEST(IgnoreListTest, RefusesAPatternThatWouldMatchNothing) {
   for (const std::string pattern : {"", "/", "!", "*.@(db|cfg)", "../keep", "a//b", "a/./b"}) {
     EXPECT_FALSE(IgnoreList().add_pattern(pattern)) << pattern;

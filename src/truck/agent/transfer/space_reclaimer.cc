@@ -72,7 +72,8 @@ bool SpaceReclaimer::is_expendable(const std::string& name, const std::string& p
   const Rule& path_rule = rules.find_rule(path);
   const bool keeps_rule = &path_rule == &rules.default_rule && is_rotated_path(path, name) &&
                           get_directory(path) == get_directory(name);
-  return rules.find_rule(name).is_expendable && (path_rule.is_expendable || keeps_rule);
+  return rules.find_rule(name).is_expendable && (path_rule.is_expendable || keeps_rule) &&
+         !context_.config.spool.ignore_list.is_newly_selected(path);
 }
 
 void SpaceReclaimer::drop_expired_files(Duration run_time) {
