@@ -4,14 +4,15 @@ import json
 import os
 import time
 
+import pytest
+
 from harness import open_route
 from harness.agents import Agent
-from test_expected_failures import check_promise, expect_failure
 
 EXIT_ABSENT = 3
 
 
-@expect_failure()
+@pytest.mark.parametrize("has_trigger", [False, True])
 def test_request_skips_an_undated_file_that_was_seen_before_since(testbed, has_trigger):
     """The only link is metered. The trigger is a rule without on_request."""
     setting = 'links = "unmetered_only"' if has_trigger else "on_request = true"
@@ -32,4 +33,4 @@ def test_request_skips_an_undated_file_that_was_seen_before_since(testbed, has_t
     result = server.run_admin("request", "--truck", "truck-1", "--since", since_s, "--wait",
                               "*.mp4")
     assert result.returncode in (0, EXIT_ABSENT), result.stderr
-    check_promise(not agent.list_versions(), f"the metered link carried the file: {result.stdout}")
+    assert not agent.list_versions(), f"the metered link carried the file: {result.stdout}"

@@ -7,4 +7,10 @@ before that time, and sends them over the modem. The manual excludes such files,
 
 **Test.** `tests/test_request_of_undated_backlog.py`.
 
-Open.
+**Fix.** The agent records its first observation of an undated file under every rule.
+
+**Rejected.** Trusting the date outside `on_request` rules, as 0.3.0 did: a request for an incident would report no match.
+
+**Cost.** One entry of the state for each waiting file that is dated before 2001.
+
+**Open** for a followed log with such a date, which any `--since` selects (no test). Its generations share a path, by which the observations are stored.

@@ -177,7 +177,7 @@ SpoolFileView SpoolInventory::add_writer_state(SpoolFileView view, const QueuedF
   view.may_change &= context_.now < file.modification_time + file.settle_time ||
                      writer_probe_.may_have_writer(view.path, file);
   view.growth = append_probe_.find_growth(view.path, file.stat);
-  if (!view.has_writer && !view.log_number && file.rule->is_on_request &&
+  if (!view.has_writer && !view.log_number &&
       file.stat.modification_time_ns < upload::kMinSetClockTimeNs)
     view.latest_write_time_ns = find_latest_write_time_ns(view.path, file.stat);
   return view;
