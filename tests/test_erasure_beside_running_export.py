@@ -3,15 +3,16 @@
 import fcntl
 import os
 
+import pytest
+
 from harness import wait_until
 from harness.export_checks import export_files, wait_for_eviction, write_files
 from harness.ingest_tier import list_uploads
 from harness.s3_stub import make_error
 from test_catalog import start_tier
-from test_expected_failures import check_promise, expect_failure
 
 
-@expect_failure()
+@pytest.mark.parametrize("has_trigger", [False, True])
 def test_erase_does_not_call_the_object_of_a_saved_file_unrecorded(testbed, has_trigger):
     """O4: with the trigger, the archive throttles the manifest of the later file."""
     stub, tier = start_tier(testbed, 1, settings="")
@@ -36,4 +37,6 @@ def test_erase_does_not_call_the_object_of_a_saved_file_unrecorded(testbed, has_
     stub.intercept_request = lambda request: None
     wait_for_eviction(tier)
     assert [upload["export_key"] for upload in list_uploads(server)] == [key]
-    check_promise(key not in erasure.read_stderr(), erasure.describe())
+    assert key not in erasure.read_stderr(), erasure.describe()
+    # A slow export outlasts the checks without the trigger too.
+    assert erasure.wait() in ([75] if has_trigger else [0, 75]), erasure.describe()

@@ -7,4 +7,8 @@ the operator to delete it. The version is listed all the while, and the object l
 
 **Test.** `tests/test_erasure_beside_running_export.py`.
 
-Open.
+**Fix.** If unrecorded objects remain while the truck has any listed version, the command names no key and exits with 75.
+
+**Rejected.** A longer wait: throttling has no limit. Counting only versions without an `export_key`: a growing log has the key of its previous prefix.
+
+**Cost.** An object that really has no record is named only by an erasure during which the truck saves nothing.

@@ -9,7 +9,8 @@
 
 namespace haul::admin {
 
-// Fails with the keys of such objects of `truck`, other than `kept_keys`.
+// Fails with the keys of such objects of `truck`, other than `kept_keys`. While the truck has a
+// version, which may own them, it fails with kUnavailable and names no key.
 Expected<> require_no_unrecorded_objects(Client& client, const std::string& truck,
                                          const std::set<std::string>& kept_keys);
 
