@@ -9,11 +9,11 @@ from harness.export_checks import export_files
 from harness.ingest_tier import IngestTier, read_status
 from harness.mounts import mount_ext4
 from harness.namespaces import run_checked
-from test_expected_failures import EXIT_ABSENT, check_promise, expect_failure
+from test_expected_failures import EXIT_ABSENT
 
 
 @pytest.mark.privileged
-@expect_failure()
+@pytest.mark.parametrize("has_trigger", [False, True])
 def test_missing_boot_mount_denies_no_archived_file(testbed, has_trigger):
     """X5, P10: without the trigger, the line has the path without its symbolic link."""
     parent, link = testbed.make_path("mnt"), testbed.make_path("link")
@@ -43,4 +43,4 @@ def test_missing_boot_mount_denies_no_archived_file(testbed, has_trigger):
 
     wait_until(has_settled, "readiness or a refusal")
     result = server.run_admin("get", "--truck", "truck-1", "clip.mp4")
-    check_promise(result.returncode != EXIT_ABSENT, result.stderr)
+    assert result.returncode != EXIT_ABSENT, result.stderr

@@ -7,4 +7,8 @@ archive, and `get` of an archived file exits with 3.
 
 **Test.** `tests/test_fstab_symbolic_link.py`.
 
-Open.
+**Fix.** The parent of a mount point is made canonical if its last component occurs in the export directory.
+
+**Rejected.** Resolving every line completely: an unrelated network file system that does not answer would block the server.
+
+**Open** if the line's last component is itself a symbolic link (no test).

@@ -33,6 +33,19 @@ bool is_boot_mount(const mntent& entry) {
   });
 }
 
+// Resolves the symbolic links of the parent, but only if the result can contain `directory`: any
+// access to the path of an unrelated network file system may block.
+std::filesystem::path resolve_mount_point(const mntent& entry,
+                                          const std::filesystem::path& directory) {
+  std::filesystem::path path =
+      (std::filesystem::path(entry.mnt_dir) / "").lexically_normal().parent_path();
+  if (!path.is_absolute() || std::count(directory.begin(), directory.end(), path.filename()) == 0)
+    return path;
+  std::error_code error;
+  const std::filesystem::path parent = std::filesystem::canonical(path.parent_path(), error);
+  return error ? path : parent / path.filename();
+}
+
 }  // namespace
 
 Expected<> check_durable_mount(std::string_view mount_table, std::uint64_t mount_id,
@@ -67,8 +80,7 @@ Expected<> check_boot_mounts(const std::filesystem::path& fstab_path,
   std::array<char, kMaxFstabLineSize> line{};
   mntent entry{};
   while (table && ::getmntent_r(table.get(), &entry, line.data(), kMaxFstabLineSize) != nullptr) {
-    const std::filesystem::path mount_point =
-        (std::filesystem::path(entry.mnt_dir) / "").lexically_normal().parent_path();
+    const std::filesystem::path mount_point = resolve_mount_point(entry, directory);
     struct stat parent {};
     if (is_boot_mount(entry) && mount_point.is_absolute() && mount_point.has_relative_path() &&
         (directory / "").native().starts_with((mount_point / "").native()) &&
