@@ -6,4 +6,6 @@
 
 **Test.** `tests/test_drain_append_during_restart.py`.
 
-Open.
+**Rejected.** Accepting a larger file, or comparing no versions as 0.3.0 did: a loop recorder's overwrite would pass as saved, and a false success before a power-off is worse than a second drain.
+
+Open. A fix needs the content hashes in the drain's replies, and a call that makes the new agent compare them before it removes the saved file.
