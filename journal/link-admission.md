@@ -51,7 +51,7 @@ from each sender, and later behind 16 MB of repair reads.
 |---|---|
 | Before; with the bound alone | 41.5 s; 39.6 s |
 | Third copies get a window of 200 ms on a link that has had a delay of 700 ms | 35.9, 37.6, 36.2 s. The fast links were marked too, and repair filled the tail |
-| The slower of two marked links yields, and repair shrinks its window while steps take over 300 ms | 26.3 s. **Rejected:** when all links were saturated, the trucks took the freed capacity. Three times the committed bytes were 111% of the link's bytes, so third copies fell behind for good |
+| The slower of two marked links yields, and repair shrinks its window while its reads take over 300 ms | 26.3 s. **Rejected:** when all links were saturated, the trucks took the freed capacity. Three times the committed bytes were 111% of the link's bytes, so third copies fell behind for good |
 | The mark needs 1.5 s, and a copy yields only beside an unmarked link; with repair's window and the router's rule | **23.8 s**, and 92% |
 
 ## Result

@@ -68,3 +68,6 @@ their own capacity: after each decrease of the limit the servers idle, for 4 to 
 delayed an urgent file by over 2 s, so none was kept.
 
 **Test.** `tests/test_overload.py`, and `OverloadTest.SlowTrucksThatOfferTwiceTheCapacityTakeTurns`.
+
+**After [the links' admission](../link-admission.md) and the trucks' backoff,** 7 of the 100 seeds from 990171000 fail, all among the 25 with slow trucks. Two reach 89%, in four an urgent file from a new truck takes 2.7 to 2.9 s,
+and in one a truck still waits 5 s after the overload. Two of those urgent files took 1.3 and 1.5 s before both changes, and 1.8 and 1.9 s with the admission alone. The cause was not traced.

@@ -10,7 +10,7 @@ constexpr std::size_t kMaxPendingCount = 32768;
 constexpr std::array<std::uint64_t, 2> kMaxRunningBytes{16 * kMebibyte, 32 * kMebibyte};
 // For background repair, while it would take its capacity from uploads.
 constexpr std::uint64_t kMaxYieldingBytes = 2 * kMebibyte;
-constexpr Duration kTargetStepDuration = 300ms;
+constexpr Duration kTargetReadDuration = 300ms;
 constexpr std::uint64_t kMinStepBytes = 512 * kKibibyte;
 constexpr Duration kRepairDelay = 1s;
 constexpr ExponentialBackoff kRepairBackoff{.first_delay = 50ms, .max_delay = 6400ms};
@@ -178,26 +178,24 @@ void RepairQueue::run_step(Position repair) {
     state.attempt = std::make_shared<RepairAttempt>(context_, copies_, repair->first);
   WaitQueue& queue = queues_[state.is_urgent];
   ++queue.running_count;
-  state.attempt->run_step(
-      state.size, select_source_policy(state),
-      [this, repair, &queue, start_time = context_.now](const Expected<RepairAttempt::Step>& step) {
-        --queue.running_count;
-        adjust_background_window(context_.now - start_time, step ? step->fetched_bytes : 0);
-        repair->second.is_running = false;
-        if (step) return handle_step(repair, *step);
-        handle_failure(repair, step.error());
-      });
+  state.attempt->run_step(state.size, select_source_policy(state),
+                          [this, repair, &queue](const Expected<RepairAttempt::Step>& step) {
+                            --queue.running_count;
+                            repair->second.is_running = false;
+                            if (step) return handle_step(repair, *step);
+                            handle_failure(repair, step.error());
+                          });
 }
 
 // On a slow link, the appends of other servers' trucks would wait for seconds behind the reads.
-void RepairQueue::adjust_background_window(Duration step_duration, std::uint64_t fetched_bytes) {
+void RepairQueue::adjust_background_window(Duration read_duration, std::uint64_t fetched_bytes) {
   const auto has_waiting_trucks = [this](const ServerEntry& server) {
     const PeerLink* link = context_.links.find_link(compute_server_id(server.name));
     const ServerCondition& condition = link != nullptr ? link->get_condition() : context_.condition;
     return condition.health.backlog_session_count > 0;
   };
   const bool is_delaying =
-      step_duration > kTargetStepDuration &&
+      read_duration > kTargetReadDuration &&
       std::ranges::any_of(context_.placement->get_map().servers, has_waiting_trucks);
   const std::uint64_t size = std::max(background_window_size_, kMaxYieldingBytes);
   background_window_size_ = is_delaying ? size - std::min(size, fetched_bytes)
@@ -206,6 +204,7 @@ void RepairQueue::adjust_background_window(Duration step_duration, std::uint64_t
 
 void RepairQueue::handle_step(Position repair, const RepairAttempt::Step& step) {
   context_.counters.repaired_byte_count += step.fetched_bytes;
+  adjust_background_window(step.read_duration, step.fetched_bytes);
   repair->second.lacks_space = false;
   repair->second.read_error_count = 0;
   repair->second.is_counted &= step.fetched_bytes == 0;

@@ -82,7 +82,7 @@ class RepairQueue {
   void schedule_repair(Position repair, TimePoint due_time);
   [[nodiscard]] static RepairAttempt::SourcePolicy select_source_policy(const Repair& repair);
   void run_step(Position repair);
-  void adjust_background_window(Duration step_duration, std::uint64_t fetched_bytes);
+  void adjust_background_window(Duration read_duration, std::uint64_t fetched_bytes);
   void handle_step(Position repair, const RepairAttempt::Step& step);
   void handle_failure(Position repair, const Error& error);
   [[nodiscard]] bool blocks_handoff(const VersionKey& key, const Repair& repair) const;
@@ -100,7 +100,7 @@ class RepairQueue {
   std::array<WaitQueue, 2> queues_;  // Indexed by is_urgent.
   // A moving average. Small copies are repaired many at a time, so that they share their syncs.
   std::uint64_t step_bytes_ = storage::kMaxReadSize;
-  std::uint64_t background_window_size_ = 0;  // Grows while the steps are fast.
+  std::uint64_t background_window_size_ = 0;  // Grows while the reads are fast.
   TimePoint next_background_time_;
   bool has_overflowed_ = false;
 };

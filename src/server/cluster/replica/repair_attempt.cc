@@ -108,7 +108,9 @@ void RepairAttempt::fetch_data() {
   }
   read_from_replicas(
       context_, request, ReadPurpose::kRepair, record_.state,
-      [this, is_disputed = may_replace_lost_bytes && !selection](Expected<ReadResult> result) {
+      [this, is_disputed = may_replace_lost_bytes && !selection,
+       start_time = context_.now](Expected<ReadResult> result) {
+        read_duration_ = context_.now - start_time;
         if (!result) return end_step(make_unexpected(result.error()), /*is_from_sources=*/true);
         // kFirstReply follows the refusal of another content.
         if (is_disputed && !result->object)
@@ -218,7 +220,8 @@ void RepairAttempt::commit_data(std::uint64_t fetched_bytes) {
     const bool has_advanced = fetched_bytes > 0 || record->copy != record_.copy;
     record_ = std::move(*record);
     if (is_forked()) return continue_step();
-    if (is_finished() || has_advanced) return end_step(Step{is_finished(), fetched_bytes});
+    if (is_finished() || has_advanced)
+      return end_step(Step{is_finished(), fetched_bytes, read_duration_});
     end_step(make_unexpected(writer_failure_.value_or(
         Error{ErrorCause::kUnavailable, "the store has discarded the fetched bytes"})));
   };

@@ -12,6 +12,7 @@ class RepairAttempt : public std::enable_shared_from_this<RepairAttempt> {
   struct Step {
     bool is_finished = false;
     std::uint64_t fetched_bytes = 0;
+    Duration read_duration{};  // Of those bytes, without the local disk.
   };
 
   // For a version without a Seal; see SourceSelection.
@@ -60,6 +61,7 @@ class RepairAttempt : public std::enable_shared_from_this<RepairAttempt> {
   bool is_opening_ = false;
   std::optional<Error> writer_failure_;
   std::uint64_t offset_ = 0;  // Of the next append.
+  Duration read_duration_{};
   // After a mismatch, which another unverified copy may have caused.
   bool needs_verified_source_ = false;
   bool has_dropped_copy_ = false;
