@@ -73,6 +73,7 @@ TEST_F(LatestVersionsTest, AgreesWithTheServerForRandomHistoriesAndFailedPages) 
       if (random_() % stride == 0) candidates_.push_back(&add_version(name_index, 10));
     }
     std::vector<bool> expected;
+    expected.reserve(candidates_.size());
     for (const CatalogEntry* candidate : candidates_)
       expected.push_back(find_version({{"truck", candidate->key.name}})->key == candidate->key);
     page_count_ = 0;
