@@ -109,6 +109,8 @@ One file per design decision or [bug](#bugs), with its options, measurements and
 ## The server's cost and overload
 
 - [Bound the uncommitted bytes on a saturated link](pipeline-limit.md)
+- [A shift change's backlog: the router, and the result on separate machines](backlog.md)
+- [The latest versions of a range](latest-versions-of-a-range.md)
 - [Few large uploads at once, and small files first](link-admission.md)
 - [Where the time goes at full size](where-the-time-goes.md)
 - [Admission under overload](admission.md)
@@ -255,12 +257,14 @@ those written during the work on 0.2.1 are in `tests/reproductions` of commits 9
 - [Concurrent downloads exhausted the replicas' memory](bugs/concurrent_downloads_exhaust_replica_memory.md)
 - [`fleet configure` accepted an empty list of servers](bugs/configuration_without_servers.md)
 - [A truck ignored a confirmed configuration, so `fleet status` did not show it](bugs/confirmed_configuration_is_not_shown.md)
+- [A congested cell throttles the trucks outside it](bugs/congested_cell_throttles_other_trucks.md)
 - [After congestion, all trucks moved from one server to the next](bugs/congestion_redirects_all_trucks.md)
 - [Some depots are slower than with `bbr` (open)](bugs/congestion_targets_are_missed.md)
 - [The console could not play a large evicted clip](bugs/console_cannot_play_large_evicted_clip.md)
 - [The console cannot request a file that is being appended to](bugs/console_cannot_request_appended_file.md)
 - [Ten faults of the console](bugs/console_faults.md)
 - [A running console failed after a rotation of the authority](bugs/console_keeps_old_credentials.md)
+- [Five omissions of the console](bugs/console_omits_marks.md)
 - [The copy of a deleted log was not made, or lost its name, rule or order](bugs/copies_of_deleted_logs.md)
 - [A slow link carried copies of data that the server already held](bugs/copies_of_delivered_data.md)
 - [The copy of a generation that the agent never read is not uploaded](bugs/copy_of_unread_generation_is_lost.md)
@@ -290,6 +294,7 @@ those written during the work on 0.2.1 are in `tests/reproductions` of commits 9
 - [The damaged only copy of uncommitted bytes blocked a handoff (open)](bugs/damaged_uncommitted_copy_blocks_handoff.md)
 - [A damaged uncommitted tail makes the committed prefix unreadable (open)](bugs/damaged_uncommitted_tail_blocks_partial_get.md)
 - [The deadline is 61 s, or 66 s, rather than 60 s (no defect)](bugs/deadline_exceeds_60_seconds.md)
+- [A deferred link that has become slower exceeds the 2 s of P2](bugs/deferred_link_exceeds_failover_limit.md)
 - [The delay of some trucks throttled an idle server](bugs/delay_of_other_trucks_throttles_server.md)
 - [A delayed DELETE could destroy a version under a later hold](bugs/delayed_delete_outlasts_hold.md)
 - [A delayed listing replaced a later one](bugs/delayed_listing_replaces_later_one.md)
@@ -306,6 +311,7 @@ those written during the work on 0.2.1 are in `tests/reproductions` of commits 9
 - [A prefix with a dot segment hid the manifests](bugs/dot_prefix_hides_manifests.md)
 - [Concurrent downloads exceeded the memory limit](bugs/downloads_exceed_memory_limit.md)
 - [A drain after a restart takes preallocated zeros for content](bugs/drain_after_restart_saves_preallocated_zeros.md)
+- [A drain reports a file as deleted that grows during a restart of the agent](bugs/drain_fails_for_append_during_restart.md)
 - [`drain` fails when an `on_request` file expires](bugs/drain_fails_for_expired_on_request_file.md)
 - [A drain filled its receiver and then waited](bugs/drain_fills_receiver_and_hangs.md)
 - [`drain` outlasts its timeout if the agent does not answer (open)](bugs/drain_ignores_timeout_of_silent_agent.md)
@@ -349,8 +355,10 @@ those written during the work on 0.2.1 are in `tests/reproductions` of commits 9
 - [Erasure keeps names, sizes and hashes (open without eviction)](bugs/erasure_keeps_names.md)
 - [Erasure left the batches of release 0.1's crashes](bugs/erasure_leaves_crashed_batches.md)
 - [A removal left the parts of an unrecorded prefix](bugs/erasure_leaves_parts_of_prefix.md)
+- [`erase --truck` asks for the deletion of an object whose export is running](bugs/erasure_names_object_of_running_export.md)
 - [`erase` of files from release 0.1 timed out](bugs/erasure_of_migrated_versions_times_out.md)
 - [An upload whose prefix was evicted resumed at offset 0](bugs/evicted_prefix_resumes_at_zero.md)
+- [On exFAT, a rename to another case saves a file twice](bugs/exfat_case_rename_saves_file_twice.md)
 - [A download to exFAT mixes directories that differ in case](bugs/exfat_download_mixes_directories.md)
 - [A download to exFAT joins names, or fails on a colon](bugs/exfat_download_overwrites_other_file.md)
 - [A fast clock reopened an exhausted link at each start](bugs/exhausted_link_is_used_with_fast_clock.md)
@@ -389,6 +397,7 @@ those written during the work on 0.2.1 are in `tests/reproductions` of commits 9
 - [Replicas of an unsealed upload returned different bytes](bugs/forked_replicas_return_different_ranges.md)
 - [A recorded former holder blocks a quorum with a replica of 0.2.0](bugs/former_holder_blocks_mixed_quorum.md)
 - [A server of 0.3.0 deleted a file that a later release held](bugs/former_server_deletes_held_file.md)
+- [A symbolic link in `/etc/fstab` hides the archive's missing mount](bugs/fstab_link_hides_missing_mount.md)
 - [Nothing could be removed from a full archive](bugs/full_archive_blocks_removal.md)
 - [A full replica never became current after a restart](bugs/full_cluster_refuses_removal_after_restart.md)
 - [A torn line of access.log corrupted the next entry](bugs/full_disk_corrupts_next_access_log_entry.md)
@@ -413,6 +422,7 @@ those written during the work on 0.2.1 are in `tests/reproductions` of commits 9
 - [An observer of the first handshake can join or reset a connection (open)](bugs/handshake_observer_joins.md)
 - [A hard link to a followed log was not uploaded](bugs/hard_link_of_followed_log_is_not_uploaded.md)
 - [An updated header stopped a small backup](bugs/header_update_stalls_small_backup.md)
+- [A hold by time misses a camera in local time (open)](bugs/hold_misses_camera_in_local_time.md)
 - [Hold misses piped upload](bugs/hold_misses_piped_upload.md)
 - [Hold misses recording of unset clock](bugs/hold_misses_recording_of_unset_clock.md)
 - [Hold misses rotated log copy](bugs/hold_misses_rotated_log_copy.md)
@@ -441,6 +451,7 @@ those written during the work on 0.2.1 are in `tests/reproductions` of commits 9
 - [A label with a final space left a truck out of its group](bugs/label_with_final_space_misses_group.md)
 - [A kill left a growing deleted log partial, and sent its backup again](bugs/lagging_backup_is_sent_again.md)
 - [A large case is never released](bugs/large_case_is_never_released.md)
+- [A large congested cell can still throttle the trucks outside it](bugs/large_cell_still_throttles_other_trucks.md)
 - [A large log never completed without space](bugs/large_log_never_completes_without_space.md)
 - [A replica that started before its archive mount kept its copies](bugs/late_archive_mount_evicts_nothing.md)
 - [An update in the middle of a large log was captured late](bugs/late_capture_of_updates.md)
@@ -472,6 +483,7 @@ those written during the work on 0.2.1 are in `tests/reproductions` of commits 9
 - [A log on a new card was not followed](bugs/log_on_new_card_is_not_followed.md)
 - [A followed log got half of a link beside files with another link policy](bugs/log_shares_link_with_other_policy.md)
 - [A log that resembled a copy waited 60 s for its first commit](bugs/log_that_resembles_copy_waits.md)
+- [On saturated links, a followed log waits with its truck's clip](bugs/log_waits_beside_own_clip.md)
 - [A repeated header hid a rotation](bugs/log_with_header_hides_rotation.md)
 - [A log without an extension uploads unrelated files from outside the spool](bugs/log_without_extension_uploads_unrelated_files.md)
 - [One long delay disabled the order of a truck's reports](bugs/long_delay_disables_report_order.md)
@@ -481,6 +493,7 @@ those written during the work on 0.2.1 are in `tests/reproductions` of commits 9
 - [Above an RTT of 2.5 s, a truck uploaded but got no orders](bugs/long_rtt_blocks_orders.md)
 - [A valid configuration was rolled back on a long link beside dead links](bugs/long_rtt_with_dead_links_rolls_back_configuration.md)
 - [Every long connection attempt went to the same server](bugs/long_rtt_with_dead_server_blocks_orders.md)
+- [A longer RTT of nearly idle trucks throttles a server](bugs/longer_rtt_of_idle_trucks_throttles_server.md)
 - [A repair made the uncommitted side of a fork look committed](bugs/longer_uncommitted_fork_blocks_queries.md)
 - [The archive loses an object between its check and the eviction](bugs/loss_between_check_and_eviction.md)
 - [A member with a webhook refused a target whose loss its peers had accepted](bugs/loss_marker_does_not_cover_event_manifest.md)
@@ -496,6 +509,7 @@ those written during the work on 0.2.1 are in `tests/reproductions` of commits 9
 - [A low priority took half of a link that a higher one had claimed](bugs/low_priority_takes_half_of_claimed_link.md)
 - [A quota below the month's usage was rolled back](bugs/lower_quota_rolls_back.md)
 - [The export of many versions of one name stalled the cluster](bugs/many_versions_of_one_name_stall_cluster.md)
+- [A type error in the cluster map names no server or key](bugs/map_error_omits_server_and_key.md)
 - [The backup of a deleted log missed writes through a mapping](bugs/mapped_deleted_log_loses_lines_at_clean_stop.md)
 - [The largest progress_timeout expired at once](bugs/maximum_progress_timeout_fails_at_once.md)
 - [A member without exported files made the cluster accept a mistyped prefix](bugs/member_without_exports_admits_wrong_prefix.md)
@@ -515,9 +529,11 @@ those written during the work on 0.2.1 are in `tests/reproductions` of commits 9
 - [A move to another service accepted an outdated copy of the archive](bugs/move_to_other_service_accepts_outdated_copy.md)
 - [A rolling move with an upgrade or a replaced disk can accept an outdated copy of the archive](bugs/move_without_written_manifest_accepts_outdated_copy.md)
 - [An archive copied to the data directory's device cannot be read](bugs/moved_archive_is_unreadable.md)
+- [`ignore = ["*", "!*.mp4"]` skips subdirectories](bugs/negated_ignore_pattern_skips_directories.md)
 - [A new agent uploaded despite a conflict](bugs/new_agent_uploads_despite_conflict.md)
 - [A new state uploaded files before its configuration had arrived](bugs/new_state_uploads_before_configuration.md)
 - [A new truck ignored its group](bugs/new_truck_ignores_group_configuration.md)
+- [On saturated processors, a new truck's urgent file takes 3 s](bugs/new_truck_waits_on_saturated_processors.md)
 - [After a restore, only a replica could configure a truck with a postdated configuration](bugs/non_replica_cannot_configure_truck.md)
 - [A numbered log was not captured for a minute](bugs/numbered_log_is_not_captured.md)
 - [A log with a numbered name was taken for the copy of another](bugs/numbered_log_is_saved_under_other_name.md)
@@ -565,6 +581,7 @@ those written during the work on 0.2.1 are in `tests/reproductions` of commits 9
 - [`get --partial` guessed the order of versions from release 0.1](bugs/partial_from_old_release_is_not_newest.md)
 - [`get --partial` returned an abandoned file](bugs/partial_get_returns_abandoned_file.md)
 - [A partition during a migration ended the handoff before its files were copied](bugs/partition_ends_handoff_without_copies.md)
+- [Patterns and holds tell composed from decomposed accents](bugs/pattern_misses_decomposed_accent.md)
 - [Pauses of more than 2 s after a link's rate collapses (partly fixed)](bugs/pause_after_rate_collapse.md)
 - [Uploads still pause for more than 2 s in about 1 schedule of 1,100 (open)](bugs/pause_attempts_without_gain.md)
 - [Three causes of pauses above 2 s, among them that of seed 1044](bugs/pause_behind_long_records.md)
@@ -701,12 +718,14 @@ those written during the work on 0.2.1 are in `tests/reproductions` of commits 9
 - [`fleet requests` omitted a confirmed request](bugs/request_list_omits_confirmed_request.md)
 - [A request loses a recording that is renamed at its end (open)](bugs/request_loses_renamed_recording.md)
 - [An open request also matched the logs that started after `copytruncate`](bugs/request_matches_logs_after_copytruncate.md)
+- [`request --since` misses a file that is dated 1970](bugs/request_misses_file_of_unset_clock.md)
 - [A request succeeded without a log's last lines](bugs/request_misses_last_log_lines.md)
 - [A request missed a log after copytruncate](bugs/request_misses_log_after_copytruncate.md)
 - [An escaped pattern matched a second file](bugs/request_pattern_matches_escaped_name.md)
 - [A request counted the next generation of a regrown log](bugs/request_reports_lost_log_as_saved.md)
 - [A request succeeds with a later recording](bugs/request_saves_overwritten_recording.md)
 - [A request selected the generation that follows a truncation](bugs/request_selects_next_generation.md)
+- [A request by time sends the whole undated backlog over a metered link](bugs/request_selects_undated_backlog.md)
 - [A request trusted the offset of an erased log](bugs/request_trusts_erased_log.md)
 - [A request trusted an offset from before a restore](bugs/request_trusts_offset_from_before_restore.md)
 - [A request uploads a later file under a slow clock](bugs/request_uploads_later_file.md)
@@ -774,6 +793,7 @@ those written during the work on 0.2.1 are in `tests/reproductions` of commits 9
 - [A log that a power loss returns to its earlier generation ranks below the lost generation](bugs/rotated_log_is_not_its_latest_version.md)
 - [`fleet renew` did not name a forgotten truck during a rotation](bugs/rotation_omits_forgotten_truck.md)
 - [Rotating a log that is updated in place uploads a needless backup](bugs/rotation_publishes_backup_of_updated_log.md)
+- [On a very thin link, a round of turns exceeds the deadline](bugs/round_exceeds_deadline_on_thin_link.md)
 - [An upgrade deletes a file that was sent again in the second of its earlier completion](bugs/same_second_removal_deletes_resent_file.md)
 - [Saturated links committed 1% of their capacity](bugs/saturated_links_commit_little.md)
 - [Fast trucks collapse the throughput of a saturated server link](bugs/saturated_server_link_collapses_throughput.md)
@@ -836,6 +856,7 @@ those written during the work on 0.2.1 are in `tests/reproductions` of commits 9
 - [One server's slow clock made new files old enough to erase](bugs/slow_server_clock_erases_new_files.md)
 - [A slow truck could not replace a damaged extent](bugs/slow_truck_cannot_repair_extent.md)
 - [Slow trucks collapse the throughput of saturated servers](bugs/slow_trucks_collapse_throughput.md)
+- [Slow trucks throttle an idle server](bugs/slow_trucks_throttle_idle_server.md)
 - [A cluster with a small memory limit collapses](bugs/small_memory_cluster_collapses.md)
 - [After a truck returned to a snapshot, old reports outranked new ones](bugs/snapshot_rewinds_report_sequence.md)
 - [A copied directory had a reserve without blocks](bugs/sparse_copy_loses_reserve.md)
@@ -860,6 +881,8 @@ those written during the work on 0.2.1 are in `tests/reproductions` of commits 9
 - [On a starved host, the test of interface changes sees a second Open](bugs/starved_host_reopens_upload_in_interface_test.md)
 - [Servers that were short of processor time committed nothing](bugs/starved_servers_commit_nothing.md)
 - [The status hid a failed removal from a group](bugs/status_hides_failed_removal_of_group.md)
+- [`haul status` hid a failing retention](bugs/status_hides_failing_retention.md)
+- [`haul status` omitted a peer's failing retention](bugs/status_omits_failing_retention_of_peer.md)
 - [The status gives only the id of a removed server of 0.2.0](bugs/status_omits_name_of_removed_old_server.md)
 - [A piped upload failed when it moved to another server](bugs/stdin_upload_lost_on_server_change.md)
 - [A forward clock step during an upgrade aged the files of 0.2.0](bugs/step_during_upgrade_erases_files.md)
@@ -895,6 +918,7 @@ those written during the work on 0.2.1 are in `tests/reproductions` of commits 9
 - [The backup of a truncated expendable log displaced newer files](bugs/truncated_backup_displaces_expendable_file.md)
 - [Backups of truncated logs fill the spool](bugs/truncated_backups_fill_spool.md)
 - [A log without O_APPEND was not uploaded after copytruncate](bugs/truncation_without_append_stops_uploads.md)
+- [Without space for a capture, a truncation loses uncommitted bytes (open)](bugs/truncation_without_space_loses_bytes.md)
 - [Two server crashes halved a metered truck's heartbeat rate](bugs/two_crashes_look_like_nat_timeout.md)
 - [Two dead servers stopped every truck after a power failure](bugs/two_dead_servers_stop_rebooted_cluster.md)
 - [Two server restarts halved a metered truck's heartbeat rate](bugs/two_restarts_delay_order_after_server_hang.md)
@@ -942,6 +966,7 @@ those written during the work on 0.2.1 are in `tests/reproductions` of commits 9
 - [Waiting trucks missed their rounds](bugs/waiting_trucks_miss_their_rounds.md)
 - [Records of delivered events exhausted the reserve](bugs/webhook_backlog_exhausts_reserve.md)
 - [With a webhook, a handoff skipped the only copy of a saved file](bugs/webhook_lets_handoff_skip_only_copy.md)
+- [A wider negation deletes files that release 0.3.0 ignored](bugs/wider_negation_deletes_ignored_files.md)
 - [Wider pattern shortens the agent's `max_age`](bugs/wider_pattern_shortens_agent_max_age.md)
 - [A working server that cannot reach etcd can be declared lost](bugs/working_server_is_declared_lost.md)
 - [UploadWriter ignored cancel() during finish()](bugs/writer_ignores_cancel_during_finish.md)
