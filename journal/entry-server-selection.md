@@ -1,6 +1,6 @@
 # Entry servers under overload
 
-This replaces the rules for load in [peer-links.md](peer-links.md#which-server-is-degraded). Its measure of delay stands.
+This replaces the rules for load in [peer-links.md](peer-links.md#which-server-is-degraded). Its measure of delay stands. [Backlogs](backlog.md#the-router) have a later rule of their own.
 
 ## Problem
 

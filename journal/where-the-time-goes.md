@@ -3,6 +3,8 @@
 **Question for separate machines.** With 120,000 trucks on 40 servers, which resource ends a shift change's backlog, and who finishes last?
 One machine cannot hold 40 servers and generators for that many trucks.
 
+[The later runs](backlog.md) have today's table. They refute the guess below that the reads before evictions were the cause.
+
 ## Set-up
 
 The trucks, servers and file rate are the target's. **The cores and bytes are not:** a virtual machine had at most 8 vCPUs, half of a target server,
@@ -108,6 +110,7 @@ the peers' delay mostly stayed under the limit's 300 ms: it was active on at mos
 
 The servers sent 63 Gbit/s while they committed 13. Replication was 28 of those. The rest is ACKs and, by elimination, the sinks' replies to the reads before late evictions.
 **Those reads are the next thing to remove:** postponing them while trucks wait and the disk has room would free up to half of the link. It needs a signal that this network gives, so it was not tried.
+**That guess was wrong:** without those reads, 12 servers took 44 to 47 s, and with them 38 to 48. The bytes sent were those of the busiest interface, which was the loopback with its exports.
 The tail from 54 to 97 s was not traced again; 90% of the bytes were in files that were saved by 60 s.
 
 ## The peak
