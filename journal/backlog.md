@@ -8,7 +8,7 @@ runs with 40 show whether it holds at full size.
 
 That of [the earlier runs](where-the-time-goes.md#set-up): each server has one generator with 3,000 trucks, whose 6,000 files of 2.7 GB arrive within 2 s. Three real agents follow logs and answer requests in most runs.
 **The limit** is three times the bytes over what `iperf3` carries into the servers, from a generator and two peers at once. With the generator's stream in segments of 1,400 bytes, as trucks send them,
-the same machines carried 2.35 instead of 3.31 Gbit/s. So **1.4 times the limit is this network's floor.**
+the same machines carried 2.35 instead of 3.31 Gbit/s. So **about 1.4 times the limit is this network's floor,** although it differs between machines.
 
 The generator now reserves its epochs beforehand, as an agent does. 0.3.0's generator got that one commit too, except in the first row below. Each build otherwise has its own trucks.
 
@@ -45,7 +45,7 @@ Twelve servers, one run each. Each row includes those above it. The groups ran o
 - **The router alone gained nothing on separate machines,** although it cuts the tail on one. Its moves cost what the tail had, until admission made waiting trucks cheap to move.
 - Without any export, the fourth row took 4.2, 26 and 38 s, which bounds the gain of the yield. The three changes of the fifth row were not separated otherwise.
 - Trucks of 0.3.0 get most of the gain from new servers: the median generator ended at 31 s, against 29 with new trucks and 48 with old servers, on the same machines.
-- **Rejected: two copies during a backlog.** Streaming a large file to two servers, and repairing the third later, took 29.9 instead of 36.7 s. It left 6 GB with two copies, so a zone and one more server would make saved files unreadable.
+- **Rejected: two copies during a backlog.** Streaming a large file to two servers, and repairing the third later, took 29.9 instead of 36.7 s. Such files have two copies for up to a minute, so a zone and one more server would make saved files unreadable.
 - **Wrong guess: the MTU.** Most segments of the capture were small, but that was the collapse. Afterwards 7% were.
 
 ## The router
@@ -66,8 +66,8 @@ Seconds. "Over" means that the sampling ended first.
 
 | Machines | Build | 90% of the trucks | The median generator's last | The last truck | Only small files, p99 |
 |---|---|---|---|---|---|
-| Limit 18 s | 0.3.0 | 40, 46, 39 | 58, 43, 48 | Over 88, over 88, 84 | 30, 40, 27 |
-| | Now | 26, 29, 26 | **33, 30, 29** | 34, over 88, 61 | 6.4, 15, 7.4 |
+| Limit 18 s | 0.3.0 | 40, 46, 39 | 58, 43, 48 | Over 78, over 90, 84 | 30, 40, 27 |
+| | Now | 26, 29, 26 | **33, 30, 29** | 34, over 90, 61 | 6.4, 15, 7.4 |
 | Limit 21 s | 0.3.0 | 52, 47, 47 | 70, 62, 60 | All over 73 | 30, 37, 31 |
 | | Now | 28, 28, 29 | **36, 38, 35** | Over 73, 73, 46 | 6.8, 6.7, 6.6 |
 
@@ -95,7 +95,19 @@ In all five slow runs of the new build, the late trucks belonged to generators t
 | The tunnel's main thread | 0.98 | 0.92 | 0.95 |
 | Thousands of datagrams a second from and to the trucks | | 90, 15 | 68, 18 |
 
-The middle column beats the floor partly because its slowest servers received 5% of the files' bytes later, by repair. In the last column, the tunnels were saturated at a quarter fewer packets. Its last trucks belonged to two generators that had lost 2.8 and 3.9 processors.
+The middle column's machines carried a third more small packets, at the same rate of `iperf3`. Its three slowest servers still lacked about 2,000 third copies at 100 s, of files that were exported by then.
+The last column's last trucks belonged to two generators that had lost 2.8 and 3.9 processors.
+
+One more pair ran both builds on the same machines, whose limit was 20.7 s. One generator's records were not fetched, and the sampling ended before the exports.
+
+| | Before the stricter signal | Now |
+|---|---|---|
+| The median generator's last truck; the last of all | 34 s; 35 s | 36 s; over 58 s, on one generator that had lost 2.2 processors |
+| Trucks with only small files, p99 | 5.4 s | 10.4 s |
+| Handshakes | 62,000 | 96,000 |
+
+So most of the difference between the columns is the machines. But [the stricter signal](bugs/delay_of_other_trucks_throttles_server.md) or the stricter overload mark, which came together, cost about 2 s, and double the small files' wait.
+They stay, since idle servers throttled fast trucks without them. Seeing a burst's queue sooner is the next gain.
 
 **A zone and one more server** were killed from 15 to 35 s, on the last column's machines. The others kept 15 to 19 Gbit/s of 24, and the last truck took 64.5 s. 2,195 attempts failed and were repeated, every file reached the sinks, and repair had ended at 92 s.
 The agents' requests took at most 15 s.
@@ -119,9 +131,22 @@ The agents' requests took at most 15 s.
 | The slowest urgent file, s | 27, 10, 30 | 4.0, 3.1, 5.3 |
 | A waiting truck's longest commit gap, s | 72, 80, 69 | 29, 25, 25 |
 
+Other figures, in three alternating runs on real packets, with 0.3.0 always first:
+
+| Median | 0.3.0 | Now |
+|---|---|---|
+| The depot approach, with `send` and the agent, s | 18.6, 19.2 | 18.6, 19.3 |
+| Two docks with `send`; with the agent (three to six samples), s | 2.25, 1.99; 1.88, 1.64 | 2.01, 2.02; 2.04, 1.77 |
+| A failover's longest pause (the worst of 12), s | 1.02 (1.31) | 0.81 (1.75) |
+| Shares of a cell, in several cases | 0.96 to 1.17 | 1.00 to 1.15 |
+| `server_capacity.py production`, CPU-seconds per GB, each run | 26.1, 22.9, 25.2 | 27.6, 26.1, 25.3 |
+| The same with fast trucks on tmpfs; files of 2 kB a second | 15.8; 16,500 | 15.8; 16,900 |
+
+Three roads agreed within 1.3%. `production` was higher in all three pairs, which may be the known effect of the order on a disk; I did not reverse it.
+
 ## What stands in the way
 
-- **The plateau** is the tunnel's main thread, at 0.95 of a processor. Of the trucks' packets, 85% are full segments of file data, so fewer control packets could gain 15% at most.
+- **The plateau** is the tunnel's main thread, at 0.95 of a processor. Of the trucks' packets, 85% are segments of file data, so fewer control packets could gain 15% at most.
 - **The start** loses about 2 s, and holds the small files' p99 above 3 s. Their 55,000 openings and 14,000 to 22,000 handshakes arrive within 4 s, and the generators' processors are then nearly full. Their bytes alone take 1.6 s, beside 2 s of arrivals.
 - **The last 10% of the trucks** take 7 to 8 s, of which the servers are full for about half. The rest are the largest backlogs, at their own links' rate, and trucks of the slowest server.
 - **On one machine,** headers and resent bytes take a tenth, and the last trucks speed up slowly after the congestion, since they took the server's queue for a shared cell. I left the congestion control alone, because P6 depends on it.
