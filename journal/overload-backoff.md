@@ -50,7 +50,7 @@ I first took the small MTU for the largest item, from a capture during a collaps
 
 ## Costs
 
-Against the code before this round's speed work, so with the changes to admission and ACKs. The simulations have the same fresh seeds.
+Against the code before the work on the backlog, so with the changes to admission and ACKs. The simulations have the same fresh seeds.
 
 | | Before | After |
 |---|---|---|

@@ -25,7 +25,7 @@ The cost: a file's object and its webhook event come up to 60 s later, and so do
 - **Pausing the queue.** The second and third replicas' `export_delay` would expire meanwhile, and all three would export at the end. A postponed record starts no such timer.
 - **A quarter of the disk free** as the measure of room. The first runs on separate machines had 25 GB free of 270 for 8 GB of files, and never yielded.
 - **Two copies during a backlog.** A large file went only to the entry server and the faster other replica, and the third fetched it afterwards. The last truck took 20.4 s instead of 24.6 with shared
-  buckets, and 29.9 instead of 36.7 on 12 separate servers, with 6 GB of repair left; one run each. But every such file then has two copies for up to a minute, and the loss of a zone and one more server at the peak would lose some.
+  buckets, and 29.9 instead of 36.7 on 12 separate servers; one run each. But every such file then has two copies for up to a minute, and the loss of a zone and one more server at the peak would lose some.
 - **Saturation as a condition.** It missed the full link in all seven runs on separate machines.
 
 ## Repair without a fault
